@@ -381,6 +381,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`retire` by etcd's URL gave up paused nodes](bugs/retire-by-url.md)
 - [A plain `retire` made a restored etcd count if nobody was left to object](bugs/retire-without-a-voucher.md)
 - [Heirs that had lost their seats made a restored etcd count](bugs/unseated-heirs-vouch.md)
+- [Heirs made an etcd count that lacked their ends](bugs/heirs-of-unrecorded-ends.md)
 - [A plain `retire` gave up votes without a majority](bugs/votes-given-up-without-a-majority.md)
 - [Nodes that had stopped in order made a restored etcd count](bugs/heirs-vouch-for-an-old-etcd.md)
 - [A memento could be lost with its folder's entry, or by age](bugs/memento-not-kept.md)

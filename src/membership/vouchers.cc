@@ -72,6 +72,23 @@ Answer<void> set_doubt(Store& store, const std::string& wanted) {
   return {};
 }
 
+// Raises this process's own mark to the latest write, and calls `then` before the ledger is served
+// again. C2: whoever has changed the mark meanwhile knows this process, and so has a write as late.
+Answer<void> catch_up(Store& store, fabric::Gate& gate, const std::function<void()>& then) {
+  uint64_t& word = gate.ledger().region(0)[ledger::kMark / sizeof(uint64_t)];
+  std::unique_lock lock(gate.ledgers_mutex());
+  const Mark found{word};
+  lock.unlock();
+  const Answer<bool> is_there = found.is_in(store);
+  FARLIST_TRY(is_there);
+  const Answer<Mark> latest = Mark::latest_in(store);
+  FARLIST_TRY(latest);
+  lock.lock();
+  if (*is_there && word == found.word) word = latest->word;
+  then();
+  return {};
+}
+
 }  // namespace
 
 // A majority outvotes them, since a mark may be of a write that never counted.
@@ -131,20 +148,12 @@ Answer<void> check_may_inherit(ClusterDirectory& directory, Ledgers& ledgers,
       fmt::join(awaited, ", "), last.id);
 }
 
-// C2. Whoever has changed the mark meanwhile knows this process, and so has a write as late.
 Answer<void> catch_up_and_succeed(Store& store, fabric::Gate& gate, fabric::Incarnation last) {
-  uint64_t& word = gate.ledger().region(0)[ledger::kMark / sizeof(uint64_t)];
-  std::unique_lock lock(gate.ledgers_mutex());
-  const Mark found{word};
-  lock.unlock();
-  const Answer<bool> is_there = found.is_in(store);
-  FARLIST_TRY(is_there);
-  const Answer<Mark> latest = Mark::latest_in(store);
-  FARLIST_TRY(latest);
-  lock.lock();
-  if (*is_there && word == found.word) word = latest->word;
-  gate.succeed(last);
-  return {};
+  return catch_up(store, gate, [&] { gate.succeed(last); });
+}
+
+Answer<void> catch_up_with_own_end(Store& store, fabric::Gate& gate) {
+  return catch_up(store, gate, [] {});
 }
 
 Answer<std::set<fabric::Incarnation>> fenced_processes(Store& store) {

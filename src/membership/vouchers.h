@@ -11,6 +11,8 @@
 //     its ledger votes again only once a seat that has not ended vouches for etcd, if there is any.
 // V5: It may have lost its seat meanwhile, and nobody would then tell it of those writes, though it
 //     answers for older councils (G6). So its heir first raises its mark to the latest write.
+// V6: In an etcd that lacks the record of its end, it would pass for one that has crashed, and V4
+//     would not apply. So a process that stops in order leaves a mark as late as that record.
 #pragma once
 
 #include <set>
@@ -32,6 +34,8 @@ Answer<void> check_majority_without(ClusterDirectory& directory, Ledgers& ledger
 Answer<void> check_may_inherit(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& last);
 // V5, for a process that has just registered with the ledger of `last`. It then serves that.
 Answer<void> catch_up_and_succeed(Store& store, fabric::Gate& gate, fabric::Incarnation last);
+// V6, for a process that has just recorded its own end.
+Answer<void> catch_up_with_own_end(Store& store, fabric::Gate& gate);
 
 // What the operator has said of etcd.
 enum class EtcdIs : uint8_t { kInDoubt, kTrusted };

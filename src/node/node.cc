@@ -24,6 +24,7 @@
 #include "fabric/connect.h"
 #include "fabric/idle_strategy.h"
 #include "fabric/tcp/address.h"
+#include "membership/vouchers.h"
 #include "mirror/roll_call.h"
 #include "node/succession.h"
 
@@ -456,6 +457,11 @@ void Node::record_end() {
   const Answer<void> recorded =
       coroner_->record_own_end(info_, last, bequeaths_, [this] { server_.reset(); });
   if (!recorded) log::warn("Node {} could not record its end: {}.", info_.id, recorded.error());
+  if (recorded && bequeaths_) {
+    const Answer<void> marked = catch_up_with_own_end(coroner_->directory().store(), *gate_);
+    if (!marked) log::warn("Node {} could not note its end here: {}.", info_.id, marked.error());
+    if (votes_) votes_->note_last_beat(last);  // That saves the mark too.
+  }
   if (lock_ && (bequeaths_ || !recorded)) lock_->leave();
 }
 

@@ -286,8 +286,13 @@ void Node::stop() {
     }
     has_server_ = false;
     if (is_the_node) {
-      std::ignore = stage_.open_directory(*this, Heed::kObjections)
-                        ->declare_exited(info_, /*for_good=*/false, last_noted_.word);
+      const Stage::Directory directory = stage_.open_directory(*this, Heed::kObjections);
+      if (directory->declare_exited(info_, /*for_good=*/false, last_noted_.word)) {
+        const Mark found = mark();
+        std::ignore = catch_up_with_own_end(directory->store(), gate_);
+        if (mark().word != found.word)
+          stage_.judge.note_word_left(*this, ledger::kMark, mark().word);
+      }
     }
     timeline().trace("{} has stopped", name_);
     become(State::kEnded);  // Its lock's file stays.

@@ -198,6 +198,42 @@ TEST(Reboots, V5_HeirsThatHaveLostTheirSeatsDoNotVouchForTheirOldCouncil) {
   EXPECT_EQ(story.epoch(), 0);
 }
 
+// The second node of the third machine has no seat. It comes back, and its testimony lets the
+// others pass for crashed.
+TEST(Reboots, V6_HeirsOfAStoppedMajorityDoNotVouchForAnEtcdThatLacksTheirEnds) {
+  for (const size_t ends_in_backup : {0, 1, 2, 3}) {
+    Story story({.machines = 3, .extra_nodes = 3, .keeps_votes = true});
+    EXPECT_EQ(story.raised_epoch(), 1);
+    const auto has_seat = [&](NodeId id) {
+      return includes(story.council().seats, story.node(id).info().ledger);
+    };
+    std::vector<NodeId> stopped{0, 1, 3, 4};
+    std::ranges::stable_partition(stopped, std::not_fn(has_seat));
+    const NodeId without_seat = has_seat(2) ? 5 : 2;
+    const std::array circle{stopped[2], stopped[3], without_seat};
+    for (const NodeId id : circle) {
+      Seats others;
+      for (const NodeId other : circle) {
+        if (other != id) others.push_back(Seat::of(story.node(other).info()));
+      }
+      story.node(id).wish_for(others);
+      story.run_for(kSecond);
+    }
+    const State* old = nullptr;
+    for (size_t i = 0; i < stopped.size(); ++i) {
+      if (i == ends_in_backup) old = &story.etcd.state();
+      story.stop(stopped[i]);
+    }
+    EXPECT_EQ(story.raised_epoch(), 2);
+    for (const NodeId id : {2, 5}) story.set_state(id, Is::kVanished);
+    story.etcd.put_back(*old);
+    story.start(without_seat);
+    for (const NodeId id : stopped) story.start(id);
+    story.run_for(40 * kSecond);
+    EXPECT_EQ(story.epoch(), 0);
+  }
+}
+
 // It then counts as one that has crashed, and that has lost its ledger.
 TEST(Reboots, NodeThatCouldNotRecordItsEndComesBackFromAReboot) {
   Story story({.machines = 3});
