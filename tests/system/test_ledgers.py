@@ -18,6 +18,8 @@ from harness import eventually, long
 from test_succession import Newcomer
 from test_twins import clone_lock_of, lock_of
 
+MARK_IN_A_LOCK = (64 << 10) + 16  # The ledger, and its mark.
+
 
 def stop(cluster, node):
     cluster.nodes[node].send_signal(signal.SIGTERM)
@@ -287,3 +289,18 @@ def test_the_ids_of_two_cloned_partners_pass_only_once_their_leases_have_run_out
     assert time.monotonic() - unfenced_at[-1] > LEASE_S
     eventually(lambda: all(heir.has_served() for heir in heirs))
     assert all(map(is_fenced, cloned))
+
+
+@pytest.mark.long
+def test_a_node_that_stops_in_order_leaves_a_mark_as_late_as_its_end(deploy):  # noqa: F811
+    """V6. With an earlier one, its heir would vouch for an etcd that lacks that end."""
+    cluster = deploy(3)
+    lock = lock_of(cluster.nodes[0])
+    for signal_number in signal.SIGTERM, signal.SIGQUIT:  # There is no room to hand on its copies.
+        cluster.nodes[0].send_signal(signal_number)
+    assert cluster.nodes[0].wait() == 0
+
+    [end] = json.loads(record(cluster, "nodes/0", as_json=True))["kvs"]
+    count_of_the_end = int(record(cluster, "history/head", f"--rev={end['mod_revision']}").split("\t")[3])
+    mark = int.from_bytes(lock.read_bytes()[MARK_IN_A_LOCK:][:8], "little")
+    assert mark >> 16 >= count_of_the_end
