@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures each figure of docs/performance.md once, with fresh seeds. It is meant for 32 idle cores.
+"""Measures each workload of docs/performance.md once, with fresh seeds. It is meant for 32 idle cores.
 
 Arguments choose some of the rows. Waits are in milliseconds.
 """
@@ -19,19 +19,38 @@ PROGRAMS = ROOT / "build/release/bin"
 
 SHORT = "warmup_seconds=1 seconds=4"
 FLAT_OUT = f"packed {SHORT} gateways.rate=0 checkers.count=0"
+DEEP = f"{FLAT_OUT} gateways.in_flight=1024"
+CALM = f"packed {SHORT} gateways.rate=50000 checkers.rate=250000"
 # A workload, followed by overrides of its keys and by options of `floor`.
 FLOORS = {
     "lone": f"lone {SHORT}",
     "paced": "packed seconds=6",
     "flat": FLAT_OUT,
-    "tcp": f"{FLAT_OUT} gateways.in_flight=1024 --transport=tcp",
+    "deep": DEEP,
+    "fills": f"{FLAT_OUT} gateways.fills=0.3",
+    "resting": f"{FLAT_OUT} gateways.cancel_young=0",
+    "tcp": f"{DEEP} --transport=tcp",
     "overload": f"packed {SHORT} gateways.rate=20000000 checkers.count=0",
     "walks": f"packed {SHORT} gateways.count=1 gateways.rate=10000 checkers.count=20 checkers.rate=0",
     "storm": f"storm {SHORT}",
     "stalls": "stalls seconds=6",
+    "faults": "faults",
     "big": "big",
+    "thousand": "thousand",
     "half": "harlow seconds=10 gateways.rate=1000000 checkers.rate=5000000",
     "harlow": "harlow seconds=10",
+}
+DEPLOYED = "--transport=tcp --directory=etcd"
+# These run on a cluster of eight nodes that `up` starts: its options, and then as above.
+STANDING = {
+    "slow": ("--latency-us=5000", "slow"),
+    "deployed-lone": (DEPLOYED, FLOORS["lone"]),
+    "deployed-calm": (DEPLOYED, CALM),
+    "deployed-flat": (DEPLOYED, DEEP),
+    "deployed-mixed": (DEPLOYED, f"packed {SHORT} gateways.in_flight=1024 gateways.rate=1000000 checkers.rate=5000000"),
+    "deployed-faults": (DEPLOYED, "faults gateways.rate=50000 checkers.rate=100000"),
+    "disk-calm": (f"{DEPLOYED} --durable", CALM),
+    "disk-flat": (f"{DEPLOYED} --durable", DEEP),
 }
 
 
@@ -71,9 +90,10 @@ def floor(workload: str, *changes: str) -> str:
 
 
 def measure(row: str) -> str:
-    if row == "slow":
-        with cluster("--nodes=8", "--latency-us=5000") as folder:
-            return floor("slow", f"--cluster={folder}")
+    if row in STANDING:
+        options, workload = STANDING[row]
+        with cluster("--nodes=8", *options.split()) as folder:
+            return floor(*workload.split(), f"--cluster={folder}")
     if row == "matchers":
         with cluster("--nodes=3") as folder:
             return "; ".join(f"{n}: {output_of('matchers', folder, f'book{n}', n, 30000)}" for n in (1, 8))
@@ -81,7 +101,7 @@ def measure(row: str) -> str:
 
 
 if __name__ == "__main__":
-    rows = [*FLOORS, "slow", "matchers"]
+    rows = [*FLOORS, *STANDING, "matchers"]
     if not set(sys.argv[1:]) <= set(rows):
         sys.exit(f"{__doc__}The rows are: {' '.join(rows)}")
     for name in sys.argv[1:] or rows:
