@@ -13,7 +13,10 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [second-design-figures](second-design-figures.md) | The second design against the first, and every timed failover |
 | [prototype-figures](prototype-figures.md) | The cheaper update, the carried fans and the upkeep in bulk, against 3f60caa |
 | [figures-before-witnesses](figures-before-witnesses.md) | One machine at 2a3a093, also in overload, and what the next fixes cost |
-| [published-figures](published-figures.md) | Every run behind the manual's figures, beside 45e9a01 |
+| [published-figures](published-figures.md) | The manual's figures at fd1e5ee, beside 45e9a01 |
+| [release-figures](release-figures.md) | Every run behind the manual's figures: 0.3.0 against 0.2.0, its targets, and where it is worse |
+| [gains](gains.md) | What each change of 0.3.0 gained by itself |
+| [thousand-nodes](thousand-nodes.md) | 1,000 nodes on TCP with etcd, on one machine |
 | [pointers](pointers.md) | What goes into one word |
 | [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
 | [batches](batches.md) | Many keys at one moment: slips, ranks, and a check of atomicity |

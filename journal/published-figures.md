@@ -1,6 +1,8 @@
-# The runs behind the manual's figures
+# The figures of fd1e5ee, beside 45e9a01
 
-fd1e5ee and 45e9a01 ran alternately, three times each, by the commands of [docs/performance.md](../docs/performance.md). The machine had 32 vCPUs of an EPYC of family 25.
+[Those of 0.3.0](release-figures.md) have replaced these in the manual.
+
+fd1e5ee and 45e9a01 ran alternately, three times each, by `bench/published.py`, `bench/interfaces.py` and `./run bench flat`. The machine had 32 vCPUs of an EPYC of family 25.
 In each commit's first round the host kept them waiting for 81 s in all, and in the others for 4 s at most. No run had a wrong answer or a leak.
 
 **45e9a01 is faster in all but the storm's rate and the longest waits over TCP.** An update's fewer instructions do not show in the rates.
@@ -52,3 +54,23 @@ At 973f1aa three runs kept every limit on failovers, with longest waits of 12.6 
 `slow` had a p99 of 12.9, 11.8 and 11.9 round trips.
 
 An earlier set had given `thousand.toml` a p99 of 8 to 23 ms against 4 to 7. These runs did not repeat that.
+
+## The manual's other figures of fd1e5ee
+
+Medians of three runs, with the worst in brackets. `lone` took 3.03 round trips for an insert and 2.03 for a cancel, and its median wait was 10 µs (11). An insert of `storm` took 4.0 (4.1).
+One matcher took 3.2 round trips for a fill, and eight took 9.2.
+Against Valkey the p99 was 0.65 ms (0.72) over shared memory, 4.1 (5.0) over TCP, 41 (50) for 16 shards, and 7.9 (8.4) for 64.
+
+| thousand inserts a second | shared memory | TCP |
+| --- | --- | --- |
+| C++, 64 open, with `wait` | 355 (342) | 143 (141) |
+| C++, 64 open, with the descriptor | 332 (275) | 118 (116) |
+| C, `farlist_call_many` | 277 (256) | 136 (127) |
+| Python, `insert_many` | 193 (175) | 102 (101) |
+| Python, 64 asyncio tasks | 84 (80) | 55 (54) |
+| shell, `--in-flight 64` | 177 (157) | 82 (81) |
+| C++, one at a time | 83 (67) | 11 (8.8) |
+| Python, one at a time | 61 (48) | 9.0 (7.7) |
+| shell, one at a time | 49 (48) | 8.6 (8.1) |
+
+`wait` spins, and the descriptor does not. With one order each millisecond over TCP, `wait` answers in 97 µs (98) for 0.8 of a core, and the descriptor in 185 µs (211) for 0.2.

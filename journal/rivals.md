@@ -125,3 +125,36 @@ So with batches that deep, TCP costs it nothing against Unix sockets. Offered 2M
 **`WAITAOF` would be a straw man.** With `appendfsync always` and `WAITAOF 1 1 0`, two shards on four busy cores did 16,384 updates a second, which is one batch, at a p99 of 1.9 s.
 We take it that the replica answers the request for its offset before it syncs, and again only by its timer. `WAIT` and then `WAITAOF` did 80,000, but with 16 shards the driver hung in every run, for a cause that we did not find.
 The part `durable` therefore uses `WAIT` alone, with `appendfsync always` on both copies, under which a server syncs before it writes any reply.
+
+## 0.3.0 as deployed
+
+`./run bench deployed-flat deployed-full deployed-light durable` against Valkey 9.1.0, on 32 idle vCPUs of an EPYC. It is not the machine of [the comparison with 0.2.0](release-figures.md).
+These are all the runs, of 4 s each and in turn. None had a wrong answer. **Valkey wins every row, so the aims of being level flat out and ahead on the mix are missed.**
+
+| load | system | M updates/s | M entries/s | median, ms | p99, ms | failed updates |
+| --- | --- | --- | --- | --- | --- | --- |
+| flat out | farlist, 8 nodes, 16 x 1,024 in flight | 0.925, 0.948, 0.966 | | | 73, 62, 63 | 0 |
+| | Valkey, 16 shards, 4 x 16,384 | 3.65, 3.31, 3.72 | | | 35, 37, 32 | 0 |
+| | Valkey, 16 shards, 4 x 4,096 | 2.73, 2.49, 3.04 | | | 15, 15, 14 | 0 |
+| 2M and 10M | farlist, the same with 4 checkers | 1.12, 0.87, 0.82 | 0.95, 0.67, 0.71 | 9.8, 25, 44 | 2,000 in all | 1.48M, 2.05M, 2.34M |
+| | Valkey, 20 shards, 4 x 16,384, 10 checkers | 2.04 in all | 5.27, 6.24, 5.30 | 3.9, 2.4, 3.6 | 15, 13, 15 | 0 |
+| 200,000 and 1M | farlist, 4 nodes, 4 x 1,024, 2 checkers | 0.20 in all | 0.76, 0.70, 0.69 | 2.6, 2.4, 3.5 | 12, 12, 24 | 0 |
+| | Valkey, 13 shards, 4 x 16,384, 4 checkers | 0.20 in all | 0.99, 1.01, 1.01 | 0.45, 0.52, 0.37 | 2.0, 2.5, 1.3 | 0 |
+| flat out, on disks | farlist, 8 nodes, 16 x 1,024 | 0.897, 0.939, 0.926 | | | 70, 66, 66 | 0 |
+| | Valkey, 16 shards, 4 x 16,384 | 2.17, 1.70, 1.65 | | | 55, 64, 65 | 0 |
+
+By the medians Valkey has 3.9 times the rate flat out, and with shorter pipelines 2.9 times at a quarter of the p99. With disks it has 1.8 times. On the mix it has 2.3 times the updates and 7 times the entries, though it too misses the 10M.
+At the light load its waits are a sixth of farlist's.
+
+Valkey's settings are those of the last section. farlist's were tried flat out a few minutes later, in one run each with 16 gateways:
+
+| nodes | M updates/s with 256 in flight; 1,024 | p99, ms |
+| --- | --- | --- |
+| 4 | 0.48; 0.59 | 40; 110 |
+| **8** | 0.83; **1.21** | 24; 46 |
+| 12 | 0.99; 1.12 | 19; 47 |
+
+So the comparison had farlist's best setting. But that same setting did 1.21M here and 0.92M to 0.97M above, and we do not know why. With 1.21M, Valkey's lead would be 3.0.
+
+**What this leaves open.** farlist's settings for the two paced loads were not tuned, and nor were Valkey's again. Valkey has no TLS and no witnesses, and its driver has no deadline. `WAITAOF` was not run, for the reason above.
+Shared memory was not set against Valkey again: [the last such runs](published-figures.md) gave 1.3 to 1.4 times its rate.
