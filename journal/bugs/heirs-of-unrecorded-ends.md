@@ -12,6 +12,6 @@ Its mark was from just before its end, so it had no objection. The stories had o
 
 **Cost.** Two reads of etcd and one sync at a stop.
 
-**What remains.** A process that is killed, or loses etcd, in the milliseconds between its record and its mark. That is like a crash which a neighbour has recorded: it takes the loss of all who knew, and a restored etcd.
+**What remains.** A process that is killed, or loses etcd, in the milliseconds between its record and its mark. It also takes the loss of all who knew, and a restored etcd. That is a known issue, with a story. The judge of the random schedules does not excuse it.
 
 **Tests.** Without the fix `Reboots.V6_*` fails with 16 of 16 seeds, and `test_a_node_that_stops_in_order_leaves_a_mark_*` in 12 of 12 runs. No test reads the mark back from the disk.

@@ -33,6 +33,8 @@ likely_to_fail(witness_story_test Limits.DISABLED_DisksThatAreRestoredWithEtcdDo
 expected_to_fail(witness_story_test
   Limits.DISABLED_OriginalThatItsCloneHasReplacedKeepsNoRetiredNodeServing
   "a retired node answers")
+expected_to_fail(witness_story_test Reboots.DISABLED_NodeThatIsKilledAsItRecordsItsEndMakesNoOldEtcdCount
+  "of etcd is believed, which lacks")
 expected_to_fail(witness_story_test Limits.DISABLED_ClientThatAloneSawAWriteTakesTheEtcdThatHasLostIt
   "the client refuses a current etcd")
 expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent

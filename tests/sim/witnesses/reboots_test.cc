@@ -1,4 +1,5 @@
 // What becomes of the council when ledgers are lost (membership/vouchers.h and testimony.h).
+#include "directory/records.h"
 #include "membership/fate.h"
 #include "sim/witnesses/story.h"
 
@@ -200,38 +201,58 @@ TEST(Reboots, V5_HeirsThatHaveLostTheirSeatsDoNotVouchForTheirOldCouncil) {
 
 // The second node of the third machine has no seat. It comes back, and its testimony lets the
 // others pass for crashed.
+void stop_two_machines_and_put_etcd_back(size_t ends_in_backup,
+                                         const std::function<void(Story&, NodeId)>& stop) {
+  Story story({.machines = 3, .extra_nodes = 3, .keeps_votes = true});
+  EXPECT_EQ(story.raised_epoch(), 1);
+  const auto has_seat = [&](NodeId id) {
+    return includes(story.council().seats, story.node(id).info().ledger);
+  };
+  std::vector<NodeId> stopped{0, 1, 3, 4};
+  std::ranges::stable_partition(stopped, std::not_fn(has_seat));
+  const NodeId without_seat = has_seat(2) ? 5 : 2;
+  const std::array circle{stopped[2], stopped[3], without_seat};
+  for (const NodeId id : circle) {
+    Seats others;
+    for (const NodeId other : circle) {
+      if (other != id) others.push_back(Seat::of(story.node(other).info()));
+    }
+    story.node(id).wish_for(others);
+    story.run_for(kSecond);
+  }
+  const State* old = nullptr;
+  for (size_t i = 0; i < stopped.size(); ++i) {
+    if (i == ends_in_backup) old = &story.etcd.state();
+    stop(story, stopped[i]);
+  }
+  EXPECT_EQ(story.raised_epoch(), 2);
+  for (const NodeId id : {2, 5}) story.set_state(id, Is::kVanished);
+  story.etcd.put_back(*old);
+  story.start(without_seat);
+  for (const NodeId id : stopped) story.start(id);
+  story.run_for(40 * kSecond);
+  EXPECT_EQ(story.epoch(), 0);
+}
+
 TEST(Reboots, V6_HeirsOfAStoppedMajorityDoNotVouchForAnEtcdThatLacksTheirEnds) {
   for (const size_t ends_in_backup : {0, 1, 2, 3}) {
-    Story story({.machines = 3, .extra_nodes = 3, .keeps_votes = true});
-    EXPECT_EQ(story.raised_epoch(), 1);
-    const auto has_seat = [&](NodeId id) {
-      return includes(story.council().seats, story.node(id).info().ledger);
-    };
-    std::vector<NodeId> stopped{0, 1, 3, 4};
-    std::ranges::stable_partition(stopped, std::not_fn(has_seat));
-    const NodeId without_seat = has_seat(2) ? 5 : 2;
-    const std::array circle{stopped[2], stopped[3], without_seat};
-    for (const NodeId id : circle) {
-      Seats others;
-      for (const NodeId other : circle) {
-        if (other != id) others.push_back(Seat::of(story.node(other).info()));
-      }
-      story.node(id).wish_for(others);
-      story.run_for(kSecond);
-    }
-    const State* old = nullptr;
-    for (size_t i = 0; i < stopped.size(); ++i) {
-      if (i == ends_in_backup) old = &story.etcd.state();
-      story.stop(stopped[i]);
-    }
-    EXPECT_EQ(story.raised_epoch(), 2);
-    for (const NodeId id : {2, 5}) story.set_state(id, Is::kVanished);
-    story.etcd.put_back(*old);
-    story.start(without_seat);
-    for (const NodeId id : stopped) story.start(id);
-    story.run_for(40 * kSecond);
-    EXPECT_EQ(story.epoch(), 0);
+    stop_two_machines_and_put_etcd_back(ends_in_backup, &Story::stop);
   }
+}
+
+TEST(Reboots, DISABLED_NodeThatIsKilledAsItRecordsItsEndMakesNoOldEtcdCount) {
+  stop_two_machines_and_put_etcd_back(3, [](Story& story, NodeId id) {
+    const auto is_its_record = [&](const auto& put) {
+      return put.first.ends_with(records::node_key(id));
+    };
+    const State* const before = &story.etcd.state();
+    story.node(id).stop();
+    story.run_until([&] {
+      const State& state = story.etcd.state();
+      return &state != before && std::ranges::any_of(state.puts, is_its_record);
+    });
+    story.set_state(id, Is::kEnded);
+  });
 }
 
 // It then counts as one that has crashed, and that has lost its ledger.
