@@ -21,7 +21,8 @@
 #   FARLIST, WORKLOAD  the program and the workload; by default the release build and harlow.toml
 #   INIT_OPTIONS       for `farlist init`, such as --relay-always
 #   MEMORY_MIB         of each node; 256 by default, and 512 on more than 40 machines
-#   JANITORS           how many, spread evenly over the machines that trade; 2 by default
+#   JANITORS           how many, spread evenly over the machines that trade; by default an eighth
+#                      of those, and at least 2
 #   SETTLING_S         the longest wait for every home to have a standby, before the floor; 60 by default
 #   SPARES             so many machines before the last run only a node, so that they can be struck
 #   STRIKES            what the first spares do to their nodes, such as "pause:5:3 kill:12": one stops
@@ -48,7 +49,7 @@ memory_mib=${MEMORY_MIB:-$((nodes > 40 ? 512 : 256))}
 # One machine reads every slot for that, twice at least, and the floor would take it for hung.
 count_slots=$((nodes * memory_mib <= 16384))
 traders=$((nodes - ${SPARES:-${#strikes[@]}}))
-janitors=${JANITORS:-2}
+janitors=${JANITORS:-$((traders < 16 ? 2 : traders / 8))}
 port=$((7000 + 4 * run)) # And the next three: for the nodes, etcd's clients, etcd's peers, the parts.
 etcd_address=${hosts[nodes]}:$((port + 1))
 gatherer=("${hosts[nodes]}" $((port + 3)))
