@@ -37,13 +37,13 @@ Each is in [patches](patches), against 732135e or its parent unless its row says
 | An eavesdropper sees the times of messages. | No bug. No promise hides them, and docs/deploy.md says so. |
 | `dump` can fail after a mass cancel while only some homes lack a mirror. | The story shows the walk at which it would give up. [39 real dumps](bugs/last-machine-began-each-run-anew.md) did not fail. |
 | A few of 50,000 cancels fail straight after a rush. | Not reproduced in 19 simulated runs whose client took 2 to 7 µs for a step. From 10 µs on thousands fail unless they come in rising order, which is the story. |
-| Two to eight updates in a million fail at the target load, and a slow machine's walks can fail. | That load takes 200 machines. The wind tunnel's tests have five, with a slow machine or a cold start. In one of three seeds a walk failed, so its test goes by the time. |
+| Two to eight updates in a million fail at the target load, and a slow machine's walks can fail. | That load takes 200 machines, and on starved ones [about 1% fail](two-hundred-machines.md). The wind tunnel's tests have five, with a slow machine or a cold start. In one of three seeds a walk failed, so its test goes by the time. |
 
 ## Leads that testers had no time for
 
 - A durable node whose log is whole, but whose `chronicle` is missing, shows no votes beside an empty etcd. Among three machines the others then need `--trust-disk`. The settings could be in the log's anchor.
 - `check.py --durable` has run only with its power cuts, and not with the other faults.
-- **200 machines could not fill their lists** at 5597d8c1, in two runs of two ([the account](where-the-time-goes.md#200-machines)). [The likely cause](filling-at-scale.md) is mended, but no later commit has been tried at that size.
+- 200 machines could not fill their lists at 0.2.0, in [two runs](where-the-time-goes.md#200-machines). [The likely cause](filling-at-scale.md) is mended, and [eight runs of 0.3.0](two-hundred-machines.md) filled theirs. But so did one more of 0.2.0, so the cure is not proven.
 - With a deadline of five round trips, `resolve` of an insert mostly stays `unavailable` however often it is repeated.
 - A batch that changes the account of a key that stays is `invalid`, and `no_such_list` names no step of a batch.
 
@@ -114,12 +114,11 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 - [Plain updates miss five targets](least-update.md#again-at-ee58f4f8): the rates flat out (1.14 times that of 5597d8c1), over TCP (1.00) and in a storm (0.99), the bytes (1,927), and a cancel's round trips (1.64).
 - `harlow.toml` on one machine [is bound by its gateways' cold messages](crowded-cores.md#where-the-time-goes-with-030). [Real flow](real-flow.md) takes fewer round trips, but on shared memory is no faster.
 - On TCP the longest wait beside three faults is [53 or 54 ms](waits-at-a-freeze.md) on a quiet host, and not 50. A noisy one gets more needless failovers than it did.
-- **1,000 nodes have not been run on TCP with etcd.** `bench/many_nodes.py` does that, and has not run itself. With 150 on six crowded cores, a draft of it started them in 9 s and traded through a death without an error.
-  etcd used 11 core-seconds for that start, and 21 while each new node still listed all nodes again and again. Nearly every node logged that it had no lease for over a second. At rest etcd used 0.8 of a core, and the nodes 1.2.
+- 1,000 nodes on TCP with etcd [passed their one run](thousand-nodes.md), on one machine at 2,000 updates a second. Without a client they and etcd take 20 cores.
 - On a starved host that floor collapsed in four runs of five. When links are full, [walks lose three quarters](admission.md#full-links-between-machines) of their rate.
 - After a rolling restart the busiest node has [up to a third more traffic](load-by-node.md#what-was-not-built) than the mean, since it has more mirrors.
-- On 64 machines the p99 is [0.4 s on quiet hosts, and 1.8 s on starved ones](where-the-time-goes.md#the-table). This version has not run on 200.
-- On 200 machines [about 1% of the updates fail, and a tenth of the homes are left with one full copy](two-hundred-machines.md), since clients fail homes over faster than janitors fill them. More janitors were not tried.
+- On 64 machines the p99 is [0.4 s on quiet hosts, and 1.8 s on starved ones](where-the-time-goes.md#the-table).
+- On 200 machines [1 to 5% of the updates fail, and the cold start leaves up to a fifth of the homes with one full copy](two-hundred-machines.md). [25 janitors](two-hundred-machines.md#do-more-janitors-remove-the-backlog) refill all but a few dozen in 15 s, and have not met a freeze or a death. Under load those homes get no new standby, for an unknown cause.
 - TCP with etcd [does about 1.25M updates a second](errands.md) flat out. Offered 1M and 5M entries, it fails calls and walks under 1M entries.
 - [Votes](cheap-votes.md) miss their aims. A challenge could share its message's round.
   On starved hosts a cluster collapses beside faults, and [polling is not the cause](starved-hosts.md). The janitors' filling is the next suspect.

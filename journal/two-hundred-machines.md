@@ -5,7 +5,7 @@ One machine of 32 cores does under half of that rate, and has neither a slow lin
 But the fill, etcd's load and the heat of the busiest lists grow with the size, and 0.2.0 [never got as far as trading](where-the-time-goes.md#200-machines) on 200. So no smaller cluster answers it.
 
 **It trades there, at 2.0M updates a second and with no wrong answer, and it misses the aim.** That was no error, a p99 under 100 ms and 10M entries a second.
-About one update in a hundred fails, the p99 is 1.6 to 2 s, and walks get a quarter to a third of their rate. A freeze and a death change little. **Under that load a tenth of the homes have only one full copy.**
+About one update in a hundred fails, the p99 is 1.6 to 2 s, and walks get a quarter to a third of their rate. A freeze and a death change little. **Under that load a tenth to a fifth of the homes have only one full copy.** [More janitors](#do-more-janitors-remove-the-backlog) shorten that from a minute or more to about 15 s.
 
 ## Method
 
@@ -100,7 +100,7 @@ Runs 1 and 2 had such a backlog too, and so had 0.2.0: their janitors filled abo
 
 Nothing was lost in the two deaths. We did not look at which last copies the killed nodes held, if any, so that may be luck.
 
-Not tried: more janitors, each of which would add eight fills; a higher `kHomesFilledAtOnce` on a slow network; and more patience with a silent node while many homes are filling. Each needs this size to be judged.
+More janitors are [tried below](#do-more-janitors-remove-the-backlog). Not tried: a higher `kHomesFilledAtOnce` on a slow network, and more patience with a silent node while many homes are filling. Each needs this size to be judged.
 
 ## Is it the size, or the code?
 
@@ -121,3 +121,47 @@ We had allowed 420 s for three runs. That ended the third before it had a result
 
 **The question.** Janitors that are off duty help to fill. Does one for every eight machines, so 25, remove [the backlog of homes with one full copy](#a-tenth-of-the-homes-had-one-full-copy)? And what does it do to errors, the p99 and etcd's load?
 The backlog needs the long step and the stalls of 200 machines. The runs on 32 had no suspicion at all, so no smaller cluster answers it.
+
+**They clear most of it in about 15 s, where two would need one to three minutes. They do not prevent it.** No gain or loss in errors or the p99 is shown, and etcd is busier.
+
+    JANITORS=25 STATUS_AT="0 10 20 30" bench/machines.sh INDEX HOSTS RUN WORK
+
+We had 212 fresh machines, and left out the 12 that lost most in a test of 10 s. Both runs had the same 200, and a build of 0.3.0 that lacks only the last fix to a node's orderly stop.
+Their hosts stole more than in the runs above. A rehearsal on three nodes with three janitors had no error and no backlog.
+
+| | run 8 | run 9 |
+| --- | --- | --- |
+| janitors | 25 | 2 |
+| cores stolen: mean, most; machines that lost over one | 0.42, 2.6; 22 | 0.56, 2.4; 30 |
+| homes of 7,467 with one full copy, asked as the measuring began | 417 | 1,559 |
+| after 10 s | 57 | 1,491 |
+| **after 20 s, as the load ended** | **30** | **1,394** |
+| after 30 s | 0 | 1,155 |
+| seconds that those four calls of `status` took | 13, 7, 1.5, 4 | 6, 2, 2, 3 |
+| homes without a standby after 10, 20 and 30 s | 1,261, 1,261, 621 | 1,665, 1,665, 1,690 |
+| homes filled in the first and the second ten seconds | 783, 408 | 96, 83 |
+| fills of those 20 s that another janitor had made too | 153 | 0 |
+| the median fill in each, s | 1.9, 1.8 | 1.4, 2.0 |
+| updates/s | 2,010,000 | 1,829,000 |
+| failed; of those in the first two seconds | 508,599; 216,996 | 1,826,425; 719,746 |
+| median, p99 and longest, ms | 197, 2,013, 17,702 | 264, 2,080, 11,777 |
+| a step, ms | 84 | 104 |
+| entries/s, failed walks | 3.07M, 195 | 1.63M, 526 |
+| suspicions | 2,172 | 965 |
+| etcd's cores while the lists were filled: mean, most | 4.0, 6.1 | 3.6, 5.3 |
+| in the measured seconds | 5.3, 6.4 | 2.9, 5.2 |
+
+Neither run had a violation, and no call answered `lost`.
+
+- **The backlog is one burst, at the cold start.** The count of homes without a standby, which a failover uses up, did not rise from the first sample to the third. In run 8 the janitors filled about 1,230 homes after the measuring began.
+  So a sixth of the homes had one full copy at about that time, even with 25 janitors. The 417 is no peak, since that call took 13 s. It also showed one node as down, which the next did not.
+- **25 janitors filled about 75 homes a second, and two filled 9.** That lasted for 15 s. Then the pace fell to a few a second, and the last 30 homes waited for the load to end.
+  By reading, that is `kSignsOfWork`: a janitor that is off duty helps only if the node that it samples has four filling regions.
+- **Standbys did not come back under load, with either number.** Only the janitor on duty gives them, and we did not find out why it gave none. Those homes have two full copies, but their next failover needs etcd.
+- **Run 9 is the worst run of 0.3.0, with 4.7% failed.** It had the largest backlog, but also the most starved hosts. Run 8, with 1.3%, is like runs 1 to 7, which had two janitors. So one pair cannot give the difference to the janitors.
+- etcd used 2.4 cores more while the homes were filled, each of which is a write there. Its 8 cores were enough. About 27 s after the measuring began, run 8's janitors warned three times that too few machines vouched for etcd.
+
+**The run with 25 janitors and the strikes was not made.** The machines took four minutes to start and a run took five, which left too little of the time that we had allowed.
+
+So `machines.sh` now starts a janitor for every eight machines, and the manual advises that. Runs 1 to 7 need `JANITORS=2`. No other number was tried.
+The cure would be not to fail so many homes over from nodes that only stall.
