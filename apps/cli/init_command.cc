@@ -134,7 +134,9 @@ Answer<void> init(Arguments arguments) {
   FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file, arguments.spec.phase));
   FARLIST_TRY(restore_or_remove(arguments));
   FARLIST_TRY(report_silent_nodes(arguments));
-  fmt::print("The cluster is serving. Run `farlist janitor` on two or three machines.\n");
+  fmt::print(
+      "The cluster is serving. Run `farlist janitor` on two or three machines, "
+      "or on every eighth.\n");
   return {};
 }
 
