@@ -126,6 +126,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 2bcad9a cost together |
 | [log](log.md) | A log that never makes anybody wait |
 | [build](build.md) | What g++ 12 miscompiles, and what debug information costs |
+| [fresh-debian](fresh-debian.md) | A fresh clone, the installed package under systemd, and the upgrade from 0.2.0 |
 | [ci-time](ci-time.md) | From 43 minutes to 24: units, lanes and reserved cores |
 
 ## Bugs
