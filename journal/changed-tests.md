@@ -730,7 +730,7 @@ It now tries the very namespace that it needs. Its assertions are the same, and 
 ## A caller of the gate that has hung up
 
 `test_a_caller_that_has_hung_up_is_not_taken_for_root` failed once in a run of the whole suite. It demanded exactly one line of `/proc/net/tcp` with a certain queue, and that table may repeat a line while sockets are being added.
-In 2 of 1,857 repeats of its scene it showed the rightful caller's connection twice. The stranger's never showed, so the gate was sound.
+That run's table had one connection twice, and so had 2 of 1,857 repeats of the scene. None had a second connection, so the gate was sound.
 
 The two callers now send sizes that cannot be confused, and no line is counted. The test also waits until the kernel has forgotten the closed socket's owner, without which it had shown nothing.
 
