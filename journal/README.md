@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, what was tried and with what figures, and where we guessed wrong.
-The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093, are no longer in the history. 0020fc8 holds them all.
+The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093, are no longer in the history. 0020fc8 holds them all. Nor are those between 5597d8c1, which is 0.2.0, and 1b958140, which holds them.
 
 | | |
 | --- | --- |

@@ -19,6 +19,7 @@ Each is in [patches](patches), against 732135e or its parent unless its row says
 - One overloaded run of the prototypes failed its check, and its report was lost, so nothing says what a test should do. [4,097 more runs](overload.md) did not repeat that. It has not been tried since.
 - Three runs of a tester's load of updates failed before its judge was mended, and their records are gone. One was probably the judge's fault. Nothing is known of the other two.
 - Random schedules still find a stall or a leak now and then, lately about one in a million, and each of another kind. All that we saw are mended. CI runs 550,000 from fresh seeds, so it may find another.
+  The last search found [one](bugs/head-of-the-catalogue-unsettled.md) in 576,000. The witnesses' simulator found [a wrong answer](bugs/heirs-of-unrecorded-ends.md) in about 5,500 schedules, and none in 9,000 after its fix. CI runs 1,880 of those.
   One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
 - One run beside the spines ended with a leaked fan. The 230 leaks that `check` once reported beside an overloaded storm were not examined, and 218 later checks beside a storm passed.
 - A rolling restart on crowded cores gave 124,100 `unavailable`, also long after its end, and none when it ran alone. Once the last of two machines could not be dumped, with seed 221033. [Both](promise-checks.md) were put down to load or a slow etcd, without proof.
