@@ -7,10 +7,10 @@ Of 54 targets it meets 16, is short of the aim in 25, and fails the limit in 13.
 
 The two releases ran in turn, three rounds each, with a fresh seed for each round. The cases are the rows of `bench/published.py`. They took two series, each on an idle virtual machine of its own with 32 vCPUs of an EPYC of family 25.
 Series 1, on the manual's machine A, had `flat`, `paced`, `harlow`, the faults, and everything with etcd. Series 2, on B, had `flat` again and the rest. No ratio mixes the two.
-The build was 0.3.0 before its last few fixes, none of which was made for speed.
+The build was 0.3.0 before its last few fixes, so [a third series](#after-the-last-fixes) repeated the main cases with them.
 
 [The table of all runs](release-figures.csv) has every figure that was kept. No run failed, gave a wrong answer or leaked a slot.
-In the third round of series 2 the host kept 0.3.0's processors waiting for 108 s in all, and in no other round for more than 3. That round is counted. It has the worst `half`, `thousand` and interfaces.
+In the third round of series 2 the host kept 0.3.0's processors waiting for 108 s in all, and in no other round of those two series for more than 3. That round is counted. It has the worst `half`, `thousand` and interfaces.
 
 ## The targets
 
@@ -100,12 +100,29 @@ A verdict goes by the median. *FAILED* misses the limit, and *short* misses only
 | disk-calm | p99, µs |  | 9,961; 13,900; 13,200 |  | 25,000; 3,000 | short |
 | disk-calm | errors |  | 0; 0; 0 |  | 0; none | met |
 
-Three verdicts are within the noise: `deployed-lone` passes by 1 µs, `resting` fails by 0.1%, and `fills` by 3%. `deployed-mixed` passes its p99 by the median, and missed it in one run.
+Several verdicts are within the noise: `deployed-lone` passes by 1 µs, `resting` fails by 0.1%, and `fills` by 3%. `deployed-mixed` passes its p99 by the median, and missed it in one run.
 In series 2, `flat` did 3.30M, 3.82M and 3.81M with 0.2.0, and 3.90M, 3.76M and 3.73M with 0.3.0, which is 0.99 times. `overload` and `deep` are held against that.
+
+## After the last fixes
+
+Series 3, on a further such machine. No call of 0.3.0 failed. The host kept the processors waiting for 16 to 18 s in each round of 0.2.0, and for at most 4 in those of 0.3.0.
+
+| case | figure | 0.2.0 | 0.3.0 | ratio |
+| --- | --- | --- | --- | --- |
+| `flat` | M updates/s | 3.72, 3.86, 4.51 | 3.47, 4.14, 4.60 | 1.07 |
+| `paced` | p99, µs | 356, 283, 152 | 565, 225, 164 | 0.80 |
+| `deployed-flat` | M updates/s | 0.81, 0.86, 1.04 | 1.07, 1.34, 1.33 | 1.54 |
+| `disk-flat` | M updates/s | | 0.89, 0.99, 1.01 | |
+| `deployed-calm` | median, ms | 2.82, 1.72, 2.85 | 0.78, 0.72, 0.66 | 0.26 |
+| | p99, ms | 11.9, 5.6, 13.5 | 3.5, 3.2, 2.6 | 0.27 |
+| `deployed-faults` | longest wait, ms | 155, 2,000, 207 | 40, 36, 45 | 0.19 |
+| | failed updates | 0, 5,015, 0 | 0, 0, 0 | |
+
+So the fixes cost nothing that shows. `deployed-calm` would pass its limits here, but mostly since 0.2.0 was slower than in series 1, perhaps by the host. Its verdicts above stand.
 
 ## Where 0.3.0 is worse
 
-None of these was traced. The medians are given, 0.2.0's first. In this table 0.3.0's median lies outside 0.2.0's range.
+None of these was traced. They are medians of series 1 and 2, and in this table 0.3.0's median lies outside 0.2.0's range.
 
 | case | figure | 0.2.0 | 0.3.0 |
 | --- | --- | --- | --- |
@@ -129,7 +146,7 @@ None of these was traced. The medians are given, 0.2.0's first. In this table 0.
 
 Within 0.2.0's range, `tcp` has 0.90 of the rate and `harlow` 0.98, and `half` has 1.17 times the errors. Clients repaired homes without any fault in one run of `half` (24) and one of `deployed-calm` (15), and never with 0.2.0.
 
-**Flat out the gain has gone.** [The cheaper update](least-update.md#the-rates) once had 1.28 times the rate, later builds 1.13, and this one 1.04 and 0.99. The bytes and round trips that it saved are still saved.
+**Flat out the gain has gone.** [The cheaper update](least-update.md#the-rates) once had 1.28 times the rate, later builds 1.13, and this one 1.04, 0.99 and 1.07. The bytes and round trips that it saved are still saved.
 The slower single client suggests that an insert has become dearer, and the inserts' round trips point to [counted crowds](counted-crowds.md#the-cost-on-a-fast-link). That is a guess. [What each change gained](gains.md) has the steps.
 
 ## Interfaces and matchers
