@@ -726,6 +726,9 @@ It now tries the very namespace that it needs. Its assertions are the same, and 
 | Events of unknown connections | Only read. Sound, since the bell's tag is the greatest. |
 | The gate's test in a chroot | The same assertions, and CI still cannot skip it. |
 | [A client's own time](bugs/new-node-taken-for-slow.md) | Sound, and no test changed. In one try on crowded cores, a restarted node had its share after 6 s. One that was stopped for 11 ms in 13 had given up its copies after 11 s, and with the code before not after 45. |
+| [The heads of the catalogue](bugs/head-of-the-catalogue-unsettled.md) | Only read. Sound: the sweep settles them as any client does. |
+| [The mark at a node's own end](bugs/heirs-of-unrecorded-ends.md) | With the real programs the mark was past that write in two stops of two, and behind it in two before the fix. Eight rolling stops took at most 1.1 s. Three scenes with an old etcd served nothing, and a fourth failed in its driver, but none of them needs V6. That the mark reaches the disk was not checked. |
+| `test_a_caller_that_has_hung_up_*` | Only read. As strict: the stranger's bytes may now not appear at all. |
 
 ## A caller of the gate that has hung up
 

@@ -647,3 +647,71 @@ Most of it shared 12 cores, and then 32, with itself and the end of CI, at a loa
 | that load without faults, on four busy cores each, once | f50922fe had 1,216 errors, and 26bd6e2d 766. So nothing shows a regression, but the waits of this commit have not been shown to hold. |
 
 **Not run on this commit:** the waits on shm or with disks, the games, and any storm at a rate at which nodes vote on their polling threads.
+
+## 10 January 2027, the final record of 0.3.0
+
+By somebody who wrote none of the code, with the product of 68f80a5f. Six runs of `check.py` went side by side for 21 minutes, each once: 58 minutes in all, with 16.2M calls of traders, 158,000 of shells, and 244 faults.
+**No update was lost, no answer was wrong, and nothing leaked. The waits missed their limits in all three timed runs.**
+
+### The answers
+
+Each had four machines, six traders, all four [games](outside-check.md#games) and every kind of fault that its cluster allows. They shared four cores, and all passed.
+
+| cluster | seed | seconds | faults | calls of traders; shells | `unavailable`; `unknown` of traders |
+| --- | --- | --- | --- | --- | --- |
+| TCP, etcd, disks, with 10 power cuts of several or all machines | 1208167995 | 1,245 | 77 | 2.59M; 48,300 | 2,768; 77 |
+| TCP, etcd | 1361796690 | 717 | 35 | 1.29M; 23,400 | 452; 17 |
+| shared memory, filled once, and losing two machines at its end | 4026986326 | 377 | 17 | 6.37M; 86,200 | 488; 13 |
+
+Of the shells' calls, 11,200 batches, 3,800 moves, 6,700 posts, 5,300 sweeps, 3,600 takes, 8,400 looks and 5,500 of `changed` succeeded. `check` ended every run but the one that lost machines.
+
+### The waits of 0.3.0
+
+These are [timed spells](outside-check.md#waits), on eight cores. Their answers were judged too, and were right. A cell has the spells that failed, and the longest wait in ms.
+
+| cluster | calls a second | seed | seconds | at rest | beside a client or janitor | beside a machine | errors of spared traders |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| shared memory | 8,000 | 3592267489 | 311 | 0 of 6; 34 | **1 of 27; 56** | 0 of 17; 206 | 0 |
+| TCP, etcd | 3,000 | 2990226920 | 453 | **2 of 3; 653** | **18 of 23; 1,010** | **3 of 19; 1,782** | 1 |
+| the same with disks | 1,500 | 4120764812 | 366 | **1 of 2; 761** | **7 of 14; 819** | **3 of 15; 1,219** | 1 |
+
+**The cores were not quiet.** Other tests had them for the first two minutes of the run on TCP. The machine's load was 60 to 250, and its host withheld 11% of these cores' time, and 61% in the worst five seconds.
+The sleepers were 43 ms late in the failed spell on shared memory, and 38 to 118 in those with disks.
+
+In some spells no sleeper was over 10 ms late. This choice was made afterwards, and none of the run with disks is among them.
+
+| cluster | at rest | beside a client or janitor | beside a machine |
+| --- | --- | --- | --- |
+| shared memory | 0 of 1; 4 | 0 of 8; 16 | 0 of 4; 16 |
+| TCP, etcd | 0 of 1; 37 | **7 of 12; 76,** by 42 calls of 341,000 | 0 of 9; 187 |
+
+So nobody waited out a fault of 3 s, or even a deadline, and no call failed beside a struck client or janitor. Both errors were `unknown`, beside a machine that was cut off one way, which P25 allows and the check does not.
+But **on TCP the 50 ms are not shown to hold,** even in the calm spells, and this record cannot tell a fault's cost from the host's.
+
+### Promise by promise
+
+The brief's five promises are P1 to P13. The README's are those, P131 and P134.
+
+| verdict | promises |
+| --- | --- |
+| Held in every judged call | P1, P2, P4 to P7, P12, P18 to P24, P27, P31, P89, P112, P131, P134 to P136, P140, P146, P147 |
+| Held as far as the faults and answers show them | P13, P14, P16, P26, P29, P32, P33, P44 to P46, P49, P50, P53 to P55, P60 to P62, P64 to P66, P70, P113, P115, P116, P123, P124. P120 for retired nodes, P132 for old disks and torn tails, and P141 for lists that are not dropped. |
+| No lasting block, but the limits above were missed | P8 to P11, P25 |
+| Tried apart, [by a second reader](changed-tests.md#a-second-reader-on-what-030-changed-last) | P141 for dropped lists, and P143 for copies |
+| Not exercised, or not judged | P3, P15, P17, P28, P30, P34 to P43, P47, P48, P51, P52, P56 to P59, P63, P67 to P69, P71 to P88, P90 to P111, P114, P117 to P119, P121, P122, P125, P127 to P130, P133, P137 to P139, P142, P144, P145 |
+
+So nothing here tried dumps, strangers, relays, Python, overload, two machines, snapshots, clones, or a real loss of power.
+
+### The trials before it
+
+They ran on earlier commits of that day, mostly on cores that other work used. No answer was wrong. The records of the failed ones were not kept, but their verdicts were.
+The load of the timed runs was chosen from these: four machines in place of five, 32 MiB a node in place of 4, and on TCP 3,000 calls a second in place of 8,000. No limit was changed.
+
+| run | cores | seeds | result |
+| --- | --- | --- | --- |
+| timed, TCP, five machines, 8,000 calls a second | 4 | 3236987265, 879092519 | The first failed in the driver, before its answers were judged. The second **failed** 9 spells of 13, with 243 ms at rest. |
+| the same only at rest, at 2,000 to 4,000 | 4, 6 | 3341998305, 3785478079, 776246068, 1829690162 | **All failed,** with 131 to 363 ms. |
+| four machines: at rest at 3,000; with faults at 1,500 | 6 | 3201400452; 185938499 | **Both failed:** 117 ms; 5 spells of 13, with 183 ms. |
+| timed, with disks: at rest; with faults | 4; 6 | 3771549605; 3631877752 | Passed; **failed** by one call of 284 ms. |
+| timed, shared memory: at rest; with faults | 4 | 3115610653; 3762831317 | Both passed. |
+| the games and all faults: with disks, on TCP, on shared memory | 2 to 4 | 1442834019, 886963801, 2006091876 | All passed, with 7.3M calls and 82 faults. |
