@@ -112,6 +112,7 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 
 ## Speed
 
+- [0.3.0 is worse than 0.2.0](release-figures.md) in the storm's longest wait, the wait as a machine returns, one client's rate with many open calls, and how far overloaded calls overstay. None is traced.
 - [Plain updates miss five targets](least-update.md#again-at-ee58f4f8): the rates flat out (1.14 times that of 5597d8c1), over TCP (1.00) and in a storm (0.99), the bytes (1,927), and a cancel's round trips (1.64).
 - `harlow.toml` on one machine [is bound by its gateways' cold messages](crowded-cores.md#where-the-time-goes-with-030). [Real flow](real-flow.md) takes fewer round trips, but on shared memory is no faster.
 - On TCP the longest wait beside three faults is [53 or 54 ms](waits-at-a-freeze.md) on a quiet host, and not 50. A noisy one gets more needless failovers than it did.
