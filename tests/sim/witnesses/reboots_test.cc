@@ -231,6 +231,7 @@ void stop_two_machines_and_put_etcd_back(size_t ends_in_backup,
   story.start(without_seat);
   for (const NodeId id : stopped) story.start(id);
   story.run_for(40 * kSecond);
+  if (story.timeline.failure()) return;  // The story reports that as it ends.
   EXPECT_EQ(story.epoch(), 0);
 }
 
