@@ -741,3 +741,11 @@ The two callers now send sizes that cannot be confused, and no line is counted. 
 | --- | --- | --- |
 | as the gate is | no failure in 120 runs | none in 100 |
 | without the check of the inode in `SocketOwners::of_caller` | no failure in 10 | 19 in 20 |
+
+## A merge into a cluster that has lost every name
+
+`test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster[apart]` demands that a merge into the damaged cluster restores some list. It failed on that in one run of CI, and in 3 of 140 repeats.
+Its nodes have just been restarted in turn, so the two that it kills can hold both copies of 26 or 27 homes, where 7 is usual. Then no list can be reached by its name. In all 279 repeats that got so far, with either kind of node, as many lists were merged as could be walked.
+The test now sets its scene anew, three times in all, if none can be walked and none is merged. Its demands are the same. No second reader has seen this.
+
+One more of those 280 repeats failed before the killed nodes were restarted, probably in `accept --last-copy`. Its message was not kept.

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from deployment import NoScene
 from harness import cancels, eventually, inserts, long, send, walk_lines
 
 GROUP = 54321  # The firewall knows the operator's host by this group.
@@ -113,6 +114,7 @@ def lose_two_machines(cluster):
     return cluster.await_mirrors()
 
 
+@pytest.mark.by_chance
 @pytest.mark.parametrize("apart", [False, long(True)], ids=["together", "apart"])
 def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apart, tmp_path):
     last, rescued = tmp_path / "last.dump", tmp_path / "rescued.dump"
@@ -152,6 +154,8 @@ def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apar
     # A merge into the old cluster does what it can.
     said = old.run("restore", "--merge", tmp_path / "last.dump.earlier", exits=1)
     merged = set(NAMES) - names_after("Not restored", said)
+    if not merged and not walkable:
+        raise NoScene("the two machines had both copies of so many homes that no name outlived them")
     assert merged and all(shell.walk(name)[1] == "end 7" for name in merged & walkable)
 
 
