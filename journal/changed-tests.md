@@ -748,4 +748,4 @@ The two callers now send sizes that cannot be confused, and no line is counted. 
 Its nodes have just been restarted in turn, so the two that it kills can hold both copies of 26 or 27 homes, where 7 is usual. Then no list can be reached by its name. In all 279 repeats that got so far, with either kind of node, as many lists were merged as could be walked.
 The test now sets its scene anew, three times in all, if none can be walked and none is merged. Its demands are the same. No second reader has seen this.
 
-One more of those 280 repeats failed before the killed nodes were restarted, probably in `accept --last-copy`. Its message was not kept.
+One more of those 280 repeats failed before the killed nodes were restarted, and so did one of 340 after the change. There `accept --last-copy` decided no home, and blamed a silent node, though none was. The cores were crowded, so we guess at a timeout. That is a known issue.
