@@ -15,6 +15,7 @@ Each is in [patches](patches), against 732135e or its parent unless its row says
 
 ## Not explained
 
+- In 2 of 26 changes of the secret by rolling restarts, the cluster was not healthy 20 s after a node's restart. Their logs were not kept, and the 22 runs that would have kept them passed. Nine runs without the last fixes passed too, so [V6](bugs/heirs-of-unrecorded-ends.md) is not ruled out. Other clusters ran on the same loopback, and may have taken the node's port.
 - The witnesses' judge still excuses too much where the council has forgotten, so one mutation of W16 is convicted only by assertions.
 - One overloaded run of the prototypes failed its check, and its report was lost, so nothing says what a test should do. [4,097 more runs](overload.md) did not repeat that. It has not been tried since.
 - Three runs of a tester's load of updates failed before its judge was mended, and their records are gone. One was probably the judge's fault. Nothing is known of the other two.
