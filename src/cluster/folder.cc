@@ -1,16 +1,15 @@
 #include "cluster/folder.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
 #include "base/files.h"
+#include "base/folder_lock.h"
 #include "base/wait_until.h"
 #include "cluster/control_block.h"
 #include "directory/location.h"
@@ -23,7 +22,6 @@ constexpr std::string_view kProcesses = Location::kProcessesFolder;
 constexpr std::string_view kEtcdData = "etcd";
 constexpr std::string_view kDurableData = "durable";
 constexpr std::string_view kLogs = "logs";
-constexpr std::string_view kLockName = ".farlist-lock";
 // In the order in which they are removed.
 constexpr std::array kClusterFiles = {
     kDurableData, Location::kStoreAddressFile, Location::kSecretFile, kEtcdData, kProcesses,
@@ -110,23 +108,8 @@ std::filesystem::path Folder::process_file(Role role, size_t index) const {
   return path_ / kProcesses / name_of(role, index);
 }
 
-// The lock is on a private file, since whoever can read the folder could lock the folder itself.
 Answer<void> Folder::exclusively(const std::function<Answer<void>()>& work) const {
-  const std::filesystem::path path = path_ / kLockName;
-  for (;;) {
-    const Answer<Descriptor> file = open_own_file(path, O_RDWR | O_CREAT);
-    FARLIST_TRY(file);
-    struct stat status {};
-    if (flock(file->get(), LOCK_EX) != 0 || fstat(file->get(), &status) != 0) {
-      return system_failure("cannot lock {}", path.string());
-    }
-    if (status.st_nlink == 0) continue;  // Its last holder has removed it.
-    const absl::Cleanup release = [&] {
-      unlink(path.c_str());
-      flock(file->get(), LOCK_UN);  // A child that has not got as far as exec shares the lock.
-    };
-    return work();
-  }
+  return FolderLock::take(path_).and_then([&](const auto& /*held*/) { return work(); });
 }
 
 bool Folder::holds_cluster() const { return is_taken(path_ / kShmNameFile); }

@@ -2,15 +2,14 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
 #include "base/descriptor.h"
+#include "base/folder_lock.h"
 #include "base/log.h"
 #include "base/trust.h"
-#include "base/wait_until.h"
 
 namespace farlist::disk {
 namespace {
@@ -61,8 +60,8 @@ class HostFile final : public File {
 
 class HostDrive final : public Drive {
  public:
-  HostDrive(std::filesystem::path path, Descriptor folder)
-      : path_(std::move(path)), folder_(std::move(folder)) {}
+  HostDrive(std::filesystem::path path, Descriptor folder, std::unique_ptr<FolderLock> lock)
+      : path_(std::move(path)), folder_(std::move(folder)), lock_(std::move(lock)) {}
 
   Answer<std::unique_ptr<File>> open(const std::string& name) override {
     struct stat status {};
@@ -105,6 +104,7 @@ class HostDrive final : public Drive {
 
   std::filesystem::path path_;
   Descriptor folder_;
+  std::unique_ptr<FolderLock> lock_;
 };
 
 Descriptor open_to_sync(const std::filesystem::path& folder) {
@@ -146,14 +146,13 @@ Answer<std::unique_ptr<Drive>> open_drive(const std::filesystem::path& folder) {
   FARLIST_TRY(path);
   Descriptor opened = open_to_sync(*path);
   if (!opened) return system_failure("cannot open {}", path->string());
-  if (!wait_until(kTimeToLetGo, [&] { return flock(opened.get(), LOCK_EX | LOCK_NB) == 0; })) {
-    return failure("another process is using {}", path->string());
-  }
+  Answer<std::unique_ptr<FolderLock>> lock = FolderLock::take(*path, kTimeToLetGo);
+  FARLIST_TRY(lock);
   if (is_in_memory(opened)) {
     log::caution(fmt::format("{} is in memory, and will not outlast a power cut.", path->string()));
   }
   FARLIST_TRY(sync_way_to(*path));
-  return std::make_unique<HostDrive>(*path, std::move(opened));
+  return std::make_unique<HostDrive>(*path, std::move(opened), std::move(*lock));
 }
 
 }  // namespace farlist::disk

@@ -1,7 +1,5 @@
 #include "node/vote_folder.h"
 
-#include <unistd.h>
-
 #include "base/files.h"
 #include "base/host_port.h"
 #include "base/log.h"
@@ -84,7 +82,7 @@ void VoteFolder::begin_log(const NodeInfo& self) {
 }
 
 void VoteFolder::remove() {
-  if (log_->discard()) rmdir(path_.c_str());
+  if (std::error_code ignored; log_->discard()) remove_all(path_, ignored);
 }
 
 disk::Label label_of(fabric::ClusterId cluster, const NodeInfo& self) {

@@ -1,8 +1,11 @@
 #include "disk/log.h"
 
+#include <sys/file.h>
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/descriptor.h"
 #include "disk/desk.h"
 #include "disk/faulty_drive.h"
 
@@ -347,12 +350,24 @@ TEST(DataFolder, IsForOneProcessAndOutlastsIt) {
     work_for(desk, random, 60);
     EXPECT_THAT(open_drive(folder).error(), HasSubstr("another process is using"));
   }
-  Desk next;
-  const auto drive = open_drive(folder).value();
-  EXPECT_TRUE(next.resume(*drive));
-  EXPECT_TRUE(next.words() == desk.words());
-  EXPECT_TRUE(remove_log(*drive));
+  {
+    Desk next;
+    const auto drive = open_drive(folder).value();
+    EXPECT_TRUE(next.resume(*drive));
+    EXPECT_TRUE(next.words() == desk.words());
+    EXPECT_TRUE(remove_log(*drive));
+  }
   EXPECT_TRUE(std::filesystem::is_empty(folder));
+  std::filesystem::remove_all(name);
+}
+
+// Every user who can read a folder can take such a lock.
+TEST(DataFolder, IsNotKeptFromItsOwnerByALockOnTheFolderItself) {
+  std::string name = std::filesystem::temp_directory_path() / "farlist-disk-XXXXXX";
+  ASSERT_NE(mkdtemp(name.data()), nullptr);
+  const Descriptor folder(open(name.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(folder.get(), LOCK_EX), 0);
+  EXPECT_TRUE(open_drive(name));
   std::filesystem::remove_all(name);
 }
 
