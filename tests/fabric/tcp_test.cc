@@ -285,6 +285,21 @@ TEST_F(TcpTest, UnauthenticatedPeersLeaveTheLastDescriptorsToTheRestOfTheProcess
   EXPECT_LT(std::distance(open, {}), 90);
 }
 
+TEST_F(TcpTest, A2_UnauthenticatedPeersTakeAQuarterOfTheDescriptorsAtMost) {
+  const rlimit few{.rlim_cur = 400, .rlim_max = 400};
+  ASSERT_EQ(prlimit(rig_.process(0).pid(), RLIMIT_NOFILE, &few, nullptr), 0);
+  const auto files_with_a_new_client = [&] {
+    Caller last(rig_.connect());
+    while (last.call(0, probe()).empty()) continue;  // It is accepted after all before it.
+    const std::string files = fmt::format("/proc/{}/fd", rig_.process(0).pid());
+    return std::distance(std::filesystem::directory_iterator(files), {});
+  };
+  const auto before = files_with_a_new_client();
+  std::deque<Descriptor> peers;
+  while (peers.size() < 500) peers.push_back(bare_socket());
+  EXPECT_LT(files_with_a_new_client() - before, 400 / 3);
+}
+
 TEST_F(TcpTest, WhenClientsUseUpTheDescriptorsTheMostSilentMakesWay) {
   const rlimit few{.rlim_cur = 40, .rlim_max = 40};
   ASSERT_EQ(prlimit(rig_.process(0).pid(), RLIMIT_NOFILE, &few, nullptr), 0);

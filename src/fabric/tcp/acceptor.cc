@@ -15,6 +15,8 @@ namespace {
 // A true caller sends its ClientHello as soon as it has connected, so it is displaced only if this
 // many unauthenticated callers arrive in between.
 constexpr size_t kMaxUnauthenticated = 4096;
+// They get one in so many of the process's open files, which it needs for etcd, nodes and its disk.
+constexpr size_t kFilesPerUnauthenticated = 4;
 constexpr size_t kMaxFinishing = 8192;
 constexpr size_t kAcceptsPerTurn = 16;
 // Left for the rest of the process, which opens the directory and links to relays.
@@ -95,6 +97,7 @@ void Acceptor::run() {
 
 void Acceptor::accept_some() {
   const size_t limit = descriptor_limit();
+  const size_t ration = std::min(kMaxUnauthenticated, limit / kFilesPerUnauthenticated);
   for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
     SocketAddress address;
     Descriptor socket = accept_from(listener_, address);
@@ -110,7 +113,7 @@ void Acceptor::accept_some() {
     // The kernel gives the lowest free descriptor, so a high one shows that few are left.
     const bool few_left = socket.get() + kFewDescriptors >= limit;
     has_had_few_left_ |= few_left;
-    if (few_left || arrived_.size() + prompted_.size() >= kMaxUnauthenticated) {
+    if (few_left || arrived_.size() + prompted_.size() >= ration) {
       drop_oldest_unauthenticated();  // A2
     }
     // Left where it is, it would leave the freed descriptor to the next caller, who displaced

@@ -3,7 +3,8 @@
 // ClientHello that was made with the secret.
 //
 // A1: Such a caller costs constant time, and no cryptography unless it can name this process.
-// A2: They displace only each other, the oldest first, and never take the last descriptors.
+// A2: They displace only each other, the oldest first. They take at most a quarter of the
+//     descriptors, and never the last ones.
 // A3: Every caller has a few seconds to finish.
 #pragma once
 
