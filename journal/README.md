@@ -188,6 +188,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
 - [Closing a Python client lost the outcome of another thread's batch](bugs/close-cuts-a-batch.md)
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
+- [Another user could keep a durable node from starting](bugs/stranger-locks-the-data-folder.md)
+- [Silent callers used up a node's open files](bugs/stranger-uses-up-the-files.md)
 - [A command went on in the next cluster of its name](bugs/command-meets-a-successor.md)
 - [`connect` gave the council one try, and blamed it for a lack of files](bugs/connect-tried-once.md)
 - [`up` or `down` in a copy of a cluster's folder destroyed the original](bugs/copied-folder-takes-the-memory.md)
