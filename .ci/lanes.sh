@@ -4,6 +4,7 @@
 readonly LOGS=build/ci
 readonly FEWEST_CORES_TO_SHARE=8
 read -ra CORES <<<"$(/usr/bin/python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')"
+reserved=("${CORES[@]}")  # For the timed stages.
 lanes=()   # The process of each.
 stages=()  # All that have been begun or queued.
 mkdir -p $LOGS
@@ -46,6 +47,9 @@ lane() {
   lanes+=($!)
 }
 
+# The lanes that begin after this run on these cores.
+confine_self() { taskset --pid --cpu-list "$(tr ' ' , <<<"$*")" $$ >/dev/null; }
+
 # confine PID CORE... moves a process and all its descendants. Any of them may end meanwhile.
 confine() {
   local child cores="${*:2}"
@@ -54,24 +58,39 @@ confine() {
 }
 
 # Tests of real processes have limits in real time. A priority would not protect them, since their threads
-# yield while they wait, and a compiler then keeps the core. So they get 3 in 8 cores to themselves.
+# yield while they wait, and a compiler then keeps the core. So they get half of the cores to themselves.
 # On a small machine they wait for all else to end.
 reserve_cores() {
-  local pid shared=$((${#CORES[@]} * 5 / 8))
+  local pid shared=$((${#CORES[@]} / 2))
   if ((${#CORES[@]} < FEWEST_CORES_TO_SHARE)); then
     wait
     return
   fi
-  confine $$ "${CORES[@]:shared}"
+  reserved=("${CORES[@]:shared}")
+  confine_self "${reserved[@]}"
   for pid in "${lanes[@]}"; do confine "$pid" "${CORES[@]:0:shared}"; done
 }
 
 release_cores() { confine $$ "${CORES[@]}"; }
 
-# run_timed LANE... runs lanes such as `a,b` on the reserved cores, and waits for them.
+# run_timed SHARE:LANE... runs lanes such as `a,b` side by side, and waits for them. Each has its share of the reserved
+# cores to itself, and runs as many tests at once as those allow. If there are too few cores for that, the lanes take turns.
 run_timed() {
-  local names first=${#lanes[@]}
-  for names in "$@"; do lane 0 ${names//,/ }; done
+  local plan names count taken=0 shares=0 first=${#lanes[@]}
+  for plan in "$@"; do shares=$((shares + ${plan%%:*})); done
+  for plan in "$@"; do
+    names=${plan#*:}
+    if ((${#reserved[@]} < 2 * shares)); then
+      FARLIST_JOBS=${#reserved[@]} lane 0 ${names//,/ }
+      wait $!
+    else
+      count=$((${#reserved[@]} * ${plan%%:*} / shares))
+      confine_self "${reserved[@]:taken:count}"
+      FARLIST_JOBS=$count lane 0 ${names//,/ }
+      taken=$((taken + count))
+    fi
+  done
+  confine_self "${reserved[@]}"
   wait "${lanes[@]:first}"
 }
 

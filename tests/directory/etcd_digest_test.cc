@@ -105,7 +105,7 @@ TEST_F(Digest, PutThatLosesLeavesNoAmendment) {
 
 // Between any two requests of a janitor others write, and a rival tends. Either janitor may die.
 TEST_F(Digest, ListingIsExactWhateverComesBetweenAJanitorsSteps) {
-  const uint32_t seed = std::random_device()();
+  const uint32_t seed = GTEST_FLAG_GET(random_seed);
   SCOPED_TRACE(seed);
   std::mt19937 dice(seed);
   const Connection rival = connect();

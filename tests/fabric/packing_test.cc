@@ -72,7 +72,7 @@ class PackingTest : public testing::Test {
     return copy_of(message.bytes());
   }
 
-  const uint32_t seed_ = std::random_device()();
+  const uint32_t seed_ = GTEST_FLAG_GET(random_seed);
   const testing::ScopedTrace trace_{__FILE__, __LINE__, seed_};
   std::mt19937_64 random_{seed_};
 };

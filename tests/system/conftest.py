@@ -1,7 +1,9 @@
+import ctypes
 import importlib
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from _pytest.runner import runtestprotocol
@@ -11,6 +13,8 @@ from apart import ApartCluster, fail_if_namespaces_are_required, unshare_command
 from harness import BUILD, Cluster
 
 NO_PID_NAMESPACES = "this host allows no pid namespace, so the fault tests' nodes share pids with their clients"
+CLONE_NEWNET = 0x40000000
+LINES_OF_A_LOG = 25
 HAS_FAILED = pytest.StashKey()
 TRIES_OF_A_KNOWN_ISSUE = 5
 TRIES_FOR_A_SCENE = 3
@@ -45,8 +49,15 @@ def pytest_runtest_protocol(item, nextitem):
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
-    """Deletes a test's folder as soon as it has ended. One that failed keeps all but etcd's preallocated logs."""
+    """Deletes a test's folder as soon as it has ended. One that failed keeps all but etcd's preallocated logs.
+
+    CI keeps no folder, so a failure's report also has the end of each log.
+    """
     report = (yield).get_result()
+    if report.failed and (folder := item.funcargs.get("tmp_path")):
+        for log in sorted(filter(Path.is_file, folder.glob("**/*.log"))):
+            lines = log.read_text(errors="replace").splitlines()[-LINES_OF_A_LOG:]
+            report.sections.append((str(log.relative_to(folder)), "\n".join(line[:300] for line in lines)))
     item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
     if report.when == "teardown" and (folder := item.funcargs.get("tmp_path")):
         for doomed in list(folder.glob("**/member/wal")) if item.stash[HAS_FAILED] else [folder]:
@@ -57,6 +68,13 @@ def pytest_terminal_summary(terminalreporter):
     if not unshare_command():
         terminalreporter.section("WARNING: the fault tests were weaker than they are meant to be", red=True)
         terminalreporter.line(f"Run them as root, or allow user namespaces: {NO_PID_NAMESPACES}.")
+
+
+@pytest.fixture(autouse=True, scope="session")
+def own_network():
+    """Gives each worker a loopback of its own, if it may make one, so that no test can take another's ports."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -44,11 +44,11 @@ expected_to_fail(witness_story_test Limits.DISABLED_NodeServesWhileMostMachinesA
 likely_to_fail(witness_story_test Limits.DISABLED_RepairsGoOnWhileMostMachinesAnswerThoughMostOfTheCouncilDoesNot
   "no write counts")
 
-# From fresh seeds each time. The log says which, and `--replay SEED` repeats a failure.
+# From fresh seeds after each change. The log says which, and `--replay SEED` repeats a failure.
 if(FARLIST_SANITIZERS)
-  add_test(NAME witness_sim COMMAND farlist_witness_sim --schedules 40)
+  seeded_test(witness_sim farlist_witness_sim --schedules 40 --from {seed}000000000)
 else()
   foreach(part RANGE 2)
-    add_test(NAME witness_sim_${part} COMMAND farlist_witness_sim --schedules 600)
+    seeded_test(witness_sim_${part} farlist_witness_sim --schedules 600 --from {seed}000000000)
   endforeach()
 endif()
