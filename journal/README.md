@@ -133,6 +133,8 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 
 One file for each: how it showed, its cause, the fix, what that cost, and its test.
 
+- [Seventeen filling homes stopped all standbys, drains and relief](bugs/filling-homes-stop-the-upkeep.md)
+- [The same code got different verdicts from CI](bugs/chance-in-ci.md)
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [`accept --last-copy` damaged lists, and named none](bugs/accepted-copy-damages-lists.md)
 - [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)

@@ -168,15 +168,15 @@ Plan Planner::plan(Scope scope) && {
     }
   };
   for_each(Home::kAlone, &Planner::hold_for_repair);
-  if (scope >= Scope::kProtection) for_each(Home::kSound, &Planner::drain);
+  for_each(Home::kSound, &Planner::drain);
   // A home with a standby that cannot serve is worse off than one without (B10), so it is renewed
   // even if no other can be had.
   for_each(Home::kDue, &Planner::renew);
-  if (scope >= Scope::kProtection) give_standbys();
-  if (scope < Scope::kProtection || copies_wait_) return std::move(plan_);
+  give_standbys();
+  if (copies_wait_) return std::move(plan_);
   for (size_t node = 0; node < nodes_.size(); ++node) restore_margin(node);
-  if (scope < Scope::kBalance) return std::move(plan_);
   relieve_slow_nodes();
+  if (scope < Scope::kBalance) return std::move(plan_);
   const bool relieves = std::ranges::any_of(plan_.moves, &Step::relieves);
   for (bool moved = !relieves; moved && plan_.moves.size() < kMostMoves;) {
     moved = even_out(/*within_machine=*/false) || even_out(/*within_machine=*/true);

@@ -19,9 +19,8 @@ namespace farlist::placement {
 
 // Which needs are seen to. Each includes those before it.
 enum class Scope : uint8_t {
-  kRepairs,     // Homes that are alone or due.
-  kProtection,  // Drains, standbys and margins.
-  kBalance,
+  kProtection,  // Second copies, drains, standbys, margins and relief.
+  kBalance,     // An even load.
 };
 
 constexpr size_t kMostRenewals = 256;
