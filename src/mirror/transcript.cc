@@ -14,6 +14,7 @@ constexpr uint32_t kWrapGuardWord = header::kWrapGuard / kWordBytes;
 // Where a block begins, counted in slots.
 using Place = uint16_t;
 static_assert(kMaxRegionBytes / Geometry::kSlotBytes - 1 <= UINT16_MAX);
+constexpr Place kDoomFollows = 0;
 // The low bits of a generation. Two copies of a block are at most one use apart.
 using Use = uint8_t;
 
@@ -52,6 +53,7 @@ std::string Transcript::of(const Geometry& geometry, std::span<const uint64_t> w
     // A head of the catalogue is never claimed.
     const bool in_use = place == Geometry::kCatalogueSlot || is_held_for(block.back(), use);
     if (links.empty() || !in_use) continue;
+    if (is_doomed(block.front())) append(bytes, kDoomFollows);
     append(bytes, static_cast<Place>(place));
     append(bytes, static_cast<Use>(use));
     for (const uint64_t link : links) append(bytes, link);
@@ -65,10 +67,14 @@ bool Transcript::apply(const Geometry& geometry, std::string_view bytes,
   while (!bytes.empty()) {
     Place place = 0;
     Use use = 0;
-    if (!take(bytes, place) || !take(bytes, use)) return false;
+    if (!take(bytes, place)) return false;
+    const bool dooms = place == kDoomFollows;
+    if ((dooms && !take(bytes, place)) || !take(bytes, use)) return false;
     const std::span<uint64_t> links = links_at(geometry, words, place);
     if (links.empty()) return false;
-    const bool same_use = static_cast<Use>(use_of(words[size_t{place} * kSlotWords])) == use;
+    uint64_t& owner = words[size_t{place} * kSlotWords];
+    const bool same_use = static_cast<Use>(use_of(owner)) == use;
+    if (dooms && same_use) owner = as_doomed(owner);
     for (uint64_t& link : links) {
       uint64_t served = 0;
       if (!take(bytes, served)) return false;
