@@ -24,6 +24,7 @@
 #include "fabric/connect.h"
 #include "fabric/idle_strategy.h"
 #include "fabric/tcp/address.h"
+#include "list/changes/history.h"
 #include "membership/vouchers.h"
 #include "mirror/roll_call.h"
 #include "node/succession.h"
@@ -226,6 +227,7 @@ Answer<void> Node::resume(const Errand& errand) {
   FARLIST_CHECK(chronicle_.has_value());
   scribe_ = storage_->read_log(*gate_, memory_, *chronicle_);
   if (!scribe_) return {};
+  begin_history(memory_, fabric::draw_id());
   gate_->ledger().region(0)[EtcdView::kOffset / sizeof(uint64_t)] = EtcdView::kInUse;
   gate_->use(scribe_->log(), /*is_in_doubt=*/true);
   FARLIST_TRY(serve(errand, tcp_to_resume(errand.tcp, *storage_)));

@@ -44,7 +44,8 @@ TEST(Footprints, LieBetweenTheOtherNotesAndTheFans) {
   for (uint32_t bytes = kMinRegionBytes; bytes <= kMaxRegionBytes; bytes *= 2) {
     const Geometry geometry(bytes);
     EXPECT_GE(geometry.board().size(), geometry.footprints().size());
-    EXPECT_EQ(geometry.board().end, geometry.stamps().first);
+    EXPECT_EQ(geometry.board().end * kWordBytes, geometry.history());
+    EXPECT_EQ(geometry.board().end + 1, geometry.stamps().first);
     EXPECT_EQ(geometry.stamps().end, geometry.footprints().first);
     EXPECT_NE(geometry.stamps().size(), 0U);
     EXPECT_EQ(geometry.footprints().end * kWordBytes, geometry.fans().first * Geometry::kPageBytes);
@@ -57,6 +58,29 @@ TEST(ChangeToken, HoldsOnlyUnderTheSameRoutesAndHighBitsOfTheEra) {
   EXPECT_EQ(token.era_beside({.era = 2000, .routes = 6}), std::nullopt);
   EXPECT_EQ(token.era_beside({.era = 2000 + EraWord::kLeap, .routes = 5}), std::nullopt);
   EXPECT_LE(token.word(), uint64_t{INT64_MAX});
+}
+
+TEST(ChangeToken, HoldsOnlyInItsOwnHistory) {
+  const ChangeToken token(Vantage{.era = 1000, .history = 7});
+  EXPECT_EQ(token.era_beside({.era = 2000, .history = 7}), 1000U);
+  EXPECT_EQ(token.era_beside({.era = 2000, .history = 8}), std::nullopt);
+}
+
+TEST(ChangeToken, DamageIsNotTakenForAnotherEraOrForLaterRoutes) {
+  const uint64_t word = ChangeToken(Vantage{.era = 70'000, .routes = 5}).word();
+  std::vector<uint64_t> damaged;
+  for (int shift = 0; shift < 54; ++shift) {
+    for (uint64_t by = 1; by < 1000; ++by) {
+      damaged.insert(damaged.end(), {word + (by << shift), word - (by << shift)});
+    }
+  }
+  for (int bit = 0; bit < 64; ++bit) damaged.push_back(word ^ uint64_t{1} << bit);
+  for (uint64_t routes = 5; routes < 50; ++routes) {
+    const auto holds = [&](uint64_t one) {
+      return ChangeToken(one).era_beside({.era = 90'000, .routes = routes}).has_value();
+    };
+    EXPECT_EQ(std::ranges::count_if(damaged, holds), 0);
+  }
 }
 
 }  // namespace

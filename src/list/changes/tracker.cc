@@ -29,7 +29,8 @@ Task<Result<Changes>> Tracker::changed(uint64_t token, Nanos deadline) {
   const std::optional<KnownLists::Edition> told = known_.edition_of(last, seen->vantage);  // CH5
   const std::optional<Era> since =
       told ? last.era_beside(seen->vantage, told->digest) : std::nullopt;
-  Changes changes{.is_all = !since};
+  // Only memory that has gone back, as with its machines' snapshots, is older than a token.
+  Changes changes{.is_all = !since || *since > seen->vantage.era};
   if (!changes.is_all) {
     const auto read = [&](Attempt attempt) {
       return add_names(attempt, *seen, *since, changes.names);
@@ -67,7 +68,7 @@ Task<Result<Tracker::Survey>> Tracker::survey(Attempt attempt) {
   const size_t count = word.homes() != 0 ? word.homes() : homes.count();
 
   Survey seen{.vantage = {.routes = sum_of_routes(count)}, .last_changes = std::vector<Era>(count)};
-  std::vector<std::array<Era, 2>> found(count);
+  std::vector<std::array<uint64_t, 3>> found(count);
   Round round(attempt.in_era(homes.era()));
   for (size_t number = 0; number < count; ++number) {
     const auto home = static_cast<HomeId>(number);
@@ -80,6 +81,7 @@ Task<Result<Tracker::Survey>> Tracker::survey(Attempt attempt) {
     Chain chain = round.read_hints(home, found[home].data());
     chain.read(header::kLastChange);
     chain.read(cell_of(memory_.geometry(), home, Footprint::kOfTheCatalogue).offset);
+    chain.read(memory_.geometry().history());
   }
   co_await round.run();
   // A home that is counted later takes no CAS before its minimum era has followed the word (CH2).
@@ -87,6 +89,7 @@ Task<Result<Tracker::Survey>> Tracker::survey(Attempt attempt) {
   for (size_t home = 0; home < count; ++home) {
     seen.last_changes[home] = found[home][0];
     seen.renamed_in = std::max(seen.renamed_in, found[home][1]);
+    seen.vantage.history += found[home][2];  // CH6
   }
   co_return seen;
 }

@@ -3,7 +3,7 @@
 // lists there are:
 //
 //   1  the era's word, which counts the homes
-//   2  each home's note of its last change
+//   2  each home's note of its last change, and its history
 //   3  the tables of those that have changed since the token was given, a few hundred at a time
 #pragma once
 
