@@ -1,10 +1,10 @@
 #include "cli/request.h"
 
+#include <absl/hash/hash.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <concepts>
 #include <vector>
 
@@ -120,7 +120,7 @@ constexpr auto kForms = std::to_array<Form>({
     {"resolve", FARLIST_RESOLVE, Reach::kEveryList, kUpdates, ok_resolved, fill_lines},
     {"dismiss", FARLIST_RESOLVE, Reach::kEveryList, kUpdates, ok},
     {"walk LIST [LIMIT]", FARLIST_ADVANCE, Reach::kList, kReads, end_count, entry_lines},
-    {"range LIST LOW HIGH", FARLIST_RANGE, Reach::kList, kReads, end_count, entry_lines},
+    {"range LIST LOW HIGH", FARLIST_RANGE, Reach::kPrices, kReads, end_count, entry_lines},
     {"depth LIST LEVELS", FARLIST_DEPTH, Reach::kList, kReads, end_count, level_lines},
     {"look LEVELS LIST...", FARLIST_LOOK, Reach::kList, kReads, end_count, look_lines},
     {"first LIST", FARLIST_FIRST, Reach::kList, kReads, ok_entry},
@@ -270,48 +270,47 @@ Answer<Request> parse_look(const Form& form, std::string_view line) {
   return look;
 }
 
-// Of a request for one key, or a move.
-std::array<Key, 2> keys_of(const Request& request) {
-  const farlist_request& call = request.call;
-  const auto key = std::bit_cast<Key>(call.key);
-  return {key, call.call == FARLIST_MOVE ? Key{call.new_price, call.new_time, key.id} : key};
-}
-
-bool has_only_keys(const Request& request) {
-  return request.form->reach == Reach::kKey || request.form->reach == Reach::kKeys;
-}
-
-bool empties_a_list(const Request& request) {
-  return request.form->call == FARLIST_CLEAR || request.form->call == FARLIST_DROP;
-}
-
-// Whether `b` names a list that `a` looks at, the other list of a post of `a`, or that of its
-// records.
-bool looks_into(const Request& a, const Request& b) {
-  return std::ranges::any_of(a.parts(), [&](const Request& part) {
-    const std::string& name = a.form->call == FARLIST_LOOK ? part.list : part.other;
-    return !name.empty() && std::ranges::count(b.parts(), name, &Request::list) != 0;
-  });
-}
-
-// Whether both only read, and `a` only prices that are lower than any of `b`.
-bool reads_below(const Request& a, const Request& b) {
-  const auto has_prices = [](const Request& one) {
-    return one.form->call == FARLIST_RANGE || one.form->call == FARLIST_FIND;
+// Of a request, or a step, that has a list of its own.
+void add_uses(const Request& part, std::vector<Use>& uses) {
+  const farlist_request& call = part.call;
+  const auto use_key = [&](int64_t price, uint64_t time) {
+    uses.push_back({absl::HashOf(part.list, price, time, call.key.id), Use::kKey});
   };
-  const int64_t highest = a.form->call == FARLIST_RANGE ? a.call.high : a.call.key.price;
-  return has_prices(a) && has_prices(b) && highest < b.call.key.price;
+  const uint64_t list = absl::HashOf(part.list);
+  if (part.reach() == Reach::kKey) {
+    const Use::Mode mode = part.form->only_reads ? Use::kFind : Use::kParts;
+    uses.push_back({list, mode, call.key.price, call.key.price});
+    use_key(call.key.price, call.key.time);
+    if (call.call == FARLIST_MOVE) use_key(call.new_price, call.new_time);
+  } else if (part.reach() == Reach::kPrices) {
+    uses.push_back({list, Use::kRange, call.key.price, call.high});
+  } else {
+    uses.push_back({list, Use::kWhole});
+  }
+  if (part.other.empty()) return;
+  uses.push_back({absl::HashOf(part.other), call.call == FARLIST_POST ? Use::kGuard : Use::kWhole});
 }
 
 }  // namespace
 
 std::vector<std::pair<const std::string*, uint64_t*>> Request::lists() {
   std::vector<std::pair<const std::string*, uint64_t*>> named;
-  for (Request& part : parts()) {
+  for (Request& part : steps.empty() ? std::span(this, 1) : std::span(steps)) {
     named.emplace_back(&part.list, &part.call.list);
     if (!part.other.empty()) named.emplace_back(&part.other, &part.call.other);
   }
   return named;
+}
+
+std::vector<Use> Request::uses() const {
+  constexpr uint64_t kCluster = 0;
+  if (reach() == Reach::kEveryList) return {{kCluster, Use::kWhole}};
+  const bool empties = form->call == FARLIST_CLEAR || form->call == FARLIST_DROP;
+  std::vector<Use> all;
+  all.reserve(1 + 2 * parts().size());
+  all.push_back({kCluster, empties ? Use::kEmptying : Use::kParts});
+  for (const Request& part : parts()) add_uses(part, all);
+  return all;
 }
 
 std::string_view strip(std::string_view line) {
@@ -339,34 +338,6 @@ Answer<Request> parse_request(std::string_view line) {
 
 bool is_word(std::string_view text, std::string_view word) {
   return absl::EqualsIgnoreCase({text.data(), text.size()}, {word.data(), word.size()});
-}
-
-bool may_share_a_list(const Request& a, const Request& b) {
-  return a.list == b.list || !a.steps.empty() || !b.steps.empty() || looks_into(a, b) ||
-         looks_into(b, a);
-}
-
-bool may_share_a_key(const Request& a, const Request& b) {
-  if (!a.steps.empty() || !b.steps.empty()) return true;
-  const std::array<Key, 2> of_a = keys_of(a);
-  return a.call.key.id == b.call.key.id && a.list == b.list &&
-         std::ranges::find_first_of(of_a, keys_of(b)) != of_a.end();
-}
-
-bool bears_on_all_lists(const Request& request) {
-  return request.reach() == Reach::kEveryList || empties_a_list(request) ||
-         !request.steps.empty() || !request.other.empty();
-}
-
-// Not even two reads of an entry may: beside a writer, the later one could show the older state.
-bool may_overlap(const Request& a, const Request& b) {
-  if (a.reach() == Reach::kEveryList || b.reach() == Reach::kEveryList) return false;
-  if (empties_a_list(a) != empties_a_list(b)) return false;  // All lists share the memory.
-  if (looks_into(a, b) || looks_into(b, a)) return false;
-  if (a.form->call == FARLIST_LOOK || b.form->call == FARLIST_LOOK) return true;
-  if (reads_below(a, b) || reads_below(b, a)) return true;
-  // The client itself keeps the calls for one key in order.
-  return !may_share_a_list(a, b) || (has_only_keys(a) && has_only_keys(b));
 }
 
 std::string last_line(const Form& form, const Reply& reply, uint64_t rows) {
