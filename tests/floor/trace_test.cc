@@ -165,6 +165,65 @@ TEST(Trace, HasAccountsAndNamesTheColumnsThatItIgnores) {
               testing::HasSubstr("line 2: `account` must be an unsigned 32-bit"));
 }
 
+TEST(Trace, NoAccountIsShifted) {
+  const std::string head = "at_ns,gateway,list,op,price,time,id,value";
+  const std::string row = "\n0,2,a,insert,995,1,7,10";
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {head + ",account,note" + row + ",12,345,", "line 2: has 11 columns, not 10"},
+           {head + ",account,note,desk" + row + ",1,234,567,,", "line 2: has 13 columns, not 11"},
+           {head + ",account,note" + row + ",7,late" + row + ",12,345",
+            "line 3: has a number in column 10"},
+           {head + ",cost,account" + row + ",1,500,", "line 2: has 11 columns, not 10"},
+           {head + ",note,account" + row + ",late,7" + row + ",42",
+            "line 3: has 9 columns, not 10"},
+           {head + ",account,desk" + row + ",,7" + row + ",7", "line 3: has 9 columns, not 10"},
+       }) {
+    const Answer<Trace> trace = parse_file(text + '\n');
+    EXPECT_THAT(trace ? "taken" : trace.error(), testing::HasSubstr(cause)) << text;
+  }
+  EXPECT_THAT(parse_file(head + ",note,account" + row + ",,7" + row + ",la").value().open_end,
+              testing::Optional(testing::HasSubstr("line 3: has no account and no newline")));
+}
+
+// An account and a note stand first, last, or before the last column. One number has a comma, in
+// one of two rows or in both.
+TEST(Trace, ACommaInAnyNumberIsRefusedOrHarmless) {
+  using Column = std::pair<std::string, std::string>;
+  const auto numbers = [](const Answer<Trace>& trace) {
+    std::vector<std::tuple<Key, uint64_t, uint64_t, uint32_t>> all;
+    for (const Row& row : rows_of(trace))
+      all.emplace_back(row.key, row.value, row.gateway, row.account);
+    return all;
+  };
+  for (int layout = 0; layout < 3 * 4 * 3; ++layout) {
+    std::vector<Column> columns{{"at_ns", "1000"}, {"gateway", "2000"}, {"list", "a"},
+                                {"op", "insert"},  {"price", "3000"},   {"time", "4000"},
+                                {"id", "5000"},    {"value", "6000"}};
+    columns.insert(columns.begin() + std::array{0, 7, 8}[layout % 3], {"account", "12345"});
+    columns.insert(columns.begin() + std::array{0, 7, 8, 9}[layout / 3 % 4],
+                   {"note", std::array{"", "late", "7500"}[layout / 12]});
+    const auto line = [&](auto part, size_t split = SIZE_MAX) {
+      std::vector<std::string> cells;
+      for (const Column& column : columns) cells.push_back(column.*part);
+      if (split < cells.size() && cells[split].size() > 3 && std::isdigit(cells[split][0]) != 0) {
+        cells[split].insert(cells[split].size() - 3, ",");
+      }
+      return fmt::format("{}\n", fmt::join(cells, ","));
+    };
+    const std::string head = line(&Column::first);
+    const Answer<Trace> clean = parse_file(head + line(&Column::second) + line(&Column::second));
+    ASSERT_TRUE(clean) << clean.error() << " under " << head;
+    for (size_t split = 0; split < columns.size(); ++split) {
+      for (const size_t other : {split, SIZE_MAX}) {
+        const std::string text = head + line(&Column::second, other) + line(&Column::second, split);
+        if (const Answer<Trace> trace = parse_file(text)) {
+          EXPECT_EQ(numbers(trace), numbers(clean)) << text;
+        }
+      }
+    }
+  }
+}
+
 // Some of these have a line's end, and some a quoted cell, just where one piece of the text ends.
 TEST(Trace, IsTheSameWhereverItsPiecesEnd) {
   const std::string row = std::string(1000, ' ') + "0,2,a,insert,9,1,7,1,\"two\r\nlines\"\r\n";

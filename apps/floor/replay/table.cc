@@ -186,23 +186,36 @@ Answer<void> check_quotes(const Records& record, RowTest is_like_a_row) {
 // Finds a row that has a second reading, in which a cell is missing or two cells are one number,
 // such as 1,500. Most rows with a surplus cell could be read so. It counts only if the header or
 // the other rows speak for it, by their tails: the kinds of the cells after the wanted ones.
+//
+// The wanted cells are the first `needed`. An optional column may be a tail as well as have one, so
+// each that follows the required ones has its own Shifts. Every row has the `required` cells.
 class Shifts {
  public:
-  Shifts(const Header& header, std::span<const size_t> places, CellsTest is_valid)
+  Shifts(const Header& header, std::span<const size_t> places, size_t required, size_t needed,
+         CellsTest is_valid)
       : header_(header),
         places_(places),
-        needed_(std::ranges::max(places) + 1),
+        required_(required),
+        needed_(needed),
         named_(header.names.size()),
         is_valid_(is_valid) {
     while (header.names[named_ - 1].empty()) --named_;
   }
 
   void add(const Records& row) {
+    const size_t width = row.cells.size();
+    if (width < needed_) {
+      const bool may_have_it = width > required_ && kind_of(row.cells.back()) == kNumber;
+      if (may_have_it && !without_optional_) without_optional_ = {width, row.line};
+      return;
+    }
     std::string tail;
     for (const std::string& cell : std::span(row.cells).subspan(needed_)) tail += kind_of(cell);
-    const size_t width = row.cells.size();
     if (width < named_) {
-      short_rows_.try_emplace(kind_of(row.cells[needed_ - 1]), Width{width, row.line});
+      const char last_kind = kind_of(row.cells[needed_ - 1]);
+      if (needed_ == required_ || last_kind != kEmpty) {
+        short_rows_.try_emplace(last_kind, Width{width, row.line});
+      }
     } else if (!tail.empty()) {
       kinds_of_next_column_.insert(tail.front());
     }
@@ -219,6 +232,7 @@ class Shifts {
   }
 
   Answer<void> check() const {
+    if (without_optional_) return refusal(*without_optional_, named_);
     // A short row is taken to lack just its last columns only if the whole rows show that its last
     // wanted cell cannot be the next column's.
     for (const auto& [last_kind, row] : short_rows_) {
@@ -302,7 +316,8 @@ class Shifts {
       if (!are_halves(cells[left], cells[left + 1])) continue;
       wanted.clear();
       for (const size_t place : places_) {
-        wanted.emplace_back(cells[place > left ? place + 1 : place]);
+        const size_t from = place > left ? place + 1 : place;
+        wanted.push_back(place < needed_ ? std::string_view(cells[from]) : std::string_view());
       }
       if (is_valid_(wanted)) return true;
     }
@@ -311,13 +326,16 @@ class Shifts {
 
   const Header& header_;
   std::span<const size_t> places_;
-  size_t needed_;  // The wanted columns are among the first so many.
-  size_t named_;   // Likewise for those that have names.
+  size_t required_;
+  size_t needed_;
+  size_t named_;  // The columns that have names are among the first so many.
   CellsTest is_valid_;
   std::map<std::string, Rows> by_tail_;
   std::map<char, Width> short_rows_;     // The first for each kind of the last wanted cell.
   std::set<char> kinds_of_next_column_;  // In the rows that are not short.
   Width widest_;  // Of the rows that have something after their wanted cells.
+  // The first row that ends before the optional column, with a number that may belong there.
+  std::optional<Width> without_optional_;
   size_t least_width_ = SIZE_MAX;
 };
 
@@ -353,7 +371,14 @@ Answer<std::vector<std::string>> read_table(
   const size_t needed = std::ranges::max(places) + 1;
 
   std::vector<std::string_view> wanted(all_columns.size());
-  Shifts shifts(header, places, is_valid);
+  std::vector<Shifts> shifts;
+  size_t last_wanted = 0;  // Of the columns, the one that stands last in the header.
+  for (size_t i = 0; i < all_columns.size(); ++i) {
+    const size_t place = (*all_places)[i];
+    if (place + 1 < needed || place >= header.names.size()) continue;
+    shifts.emplace_back(header, *all_places, needed, place + 1, is_valid);
+    if (shifts.size() == 1 || place > (*all_places)[last_wanted]) last_wanted = i;
+  }
   // In a column that is not wanted, a row may begin with something like #12.
   const std::string_view remark_sign = std::ranges::min(places) == 0 ? "#" : "# ";
   size_t line_with_hash = 0;
@@ -381,8 +406,11 @@ Answer<std::vector<std::string>> read_table(
       wanted[i] = is_there ? std::string_view(cells[place]) : std::string_view();
       if (is_there && !records.has_newline && place + 1 == cells.size()) row.open_column = i;
     }
+    if (!records.has_newline && !row.open_column && cells.size() <= (*all_places)[last_wanted]) {
+      row.open_column = last_wanted;
+    }
     if (const Answer<void> taken = visit(row)) {
-      shifts.add(records);
+      for (Shifts& one : shifts) one.add(records);
       for (size_t i = 0; i < std::min(cells.size(), is_filled.size()); ++i) {
         if (!cells[i].empty()) is_filled[i] = true;
       }
@@ -399,7 +427,7 @@ Answer<std::vector<std::string>> read_table(
         "line {}: begins with `#`, and may be a row or a remark; remove the line or the sign",
         line_with_hash);
   }
-  FARLIST_TRY(shifts.check());
+  for (const Shifts& one : shifts) FARLIST_TRY(one.check());
   return ignored_columns(header, *all_places, is_filled);
 }
 

@@ -16,13 +16,14 @@ namespace farlist::floor {
 struct TableRow {
   size_t line = 0;
   std::span<const std::string_view> cells;  // Those of the wanted columns, in their order.
-  // The wanted column, if any, whose cell ends the text without a newline, and so may be cut off.
+  // The wanted column, if any, in or before whose cell the text ends without a newline. It may be
+  // cut off.
   std::optional<size_t> open_column;
 };
 
 // It is given all the cells of a line, whose columns are not known.
 using RowTest = bool (*)(std::span<const std::string> cells);
-// It is given the cells of the required columns.
+// It is given the cells of the wanted columns.
 using CellsTest = bool (*)(std::span<const std::string_view> cells);
 
 // The header is the first row that has the first `required` of the `columns`, in any order and

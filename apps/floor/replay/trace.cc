@@ -89,7 +89,7 @@ Answer<Row> read_row(Cells cells, uint64_t& at) {
   FARLIST_TRY(read_number(cells, kTime, row.key.time));
   FARLIST_TRY(read_number(cells, kId, row.key.id));
   if (row.update != Update::kCancel) FARLIST_TRY(read_number(cells, kValue, row.value));
-  if (row.update == Update::kInsert && cells.size() > kAccount && !cells[kAccount].empty()) {
+  if (row.update == Update::kInsert && !cells[kAccount].empty()) {
     FARLIST_TRY(read_number(cells, kAccount, row.account));
   }
   return row;
@@ -120,8 +120,11 @@ class Parser {
     FARLIST_TRY(row);
     if (trace_.rows == Row::kNone) return failure("a trace has at most {} rows", Row::kNone);
     if (const auto open = source.open_column; open && counts(*open, row->update)) {
-      trace_.open_end = fmt::format("line {}: no newline follows the {} {}", source.line,
-                                    kColumns[*open], source.cells[*open]);
+      const std::string_view cell = source.cells[*open];
+      trace_.open_end = cell.empty() ? fmt::format("line {}: has no {} and no newline", source.line,
+                                                   kColumns[*open])
+                                     : fmt::format("line {}: no newline follows the {} {}",
+                                                   source.line, kColumns[*open], cell);
     }
     if (trace_.rows == 0) first_at_ = at;
     latest_at_ = std::max(latest_at_, at);
