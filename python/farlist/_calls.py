@@ -9,7 +9,7 @@ from __future__ import annotations
 import itertools
 import struct
 from collections.abc import Callable, Generator, Iterable, Iterator
-from typing import Final, TypeVar
+from typing import Final, TypeVar, Union
 
 import numpy as np
 
@@ -33,7 +33,7 @@ from ._values import (
     in_order,
     rows_of,
 )
-from .errors import Differs, Error, Incomplete, Invalid, OwnEntry, Unavailable, Unknown, from_code
+from .errors import Differs, Error, Incomplete, Invalid, NotDone, OwnEntry, Unavailable, Unknown, from_code
 
 T = TypeVar("T")
 
@@ -49,6 +49,7 @@ _DOUBT: Final = 11
 _STEP: Final = 12
 
 Steps = Generator[bytes, list[Reply], T]
+RECEIPT = "_farlist_receipt"  # The attribute under which an exception has the receipt of the call that it has ended.
 
 # As in farlist/c.h.
 _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
@@ -61,6 +62,10 @@ EVERY_LIST = UNSIGNED[-1]
 _OK, _EXISTS, _ABSENT, _INVALID, _NO_SUCH_LIST = range(5)
 _UNAVAILABLE, _UNKNOWN, _DIFFERS, _SELF, _CROSSES = 6, 7, 64, 65, 68
 _ON_A_KEY = {_INSERT, _CANCEL, _REPLACE, _FIND, _REMOVE, _REMOVE_IF, _MOVE, _MOVE_IF, _POST}
+_SWEEPS = range(_SWEEP, _LOOK)
+_LISTINGS = _CLEAR_LISTING, _CLEAR_ACCOUNT_LISTING
+_GIVING_A_NUMBER = _REMOVE, _REMOVE_IF, _MOVE, _CLEAR, _CLEAR_ACCOUNT, *_LISTINGS
+_UPDATES = {_CREATE, _DROP, _INSERT, _CANCEL, _REPLACE, _POST, _BATCH, _TAKE, _TAKE_FOR, *_SWEEPS, *_GIVING_A_NUMBER}
 _NAME = struct.Struct("40s")
 _ZEROS_AS_BLANKS = bytes.maketrans(b"\0", b" ")
 _ENTRY = struct.Struct("=qQQQI4x")
@@ -75,6 +80,58 @@ assert _REQUEST.size == _CALL_AND_KEY.size == _native.REQUEST_BYTES
 # that it does not use. They grow until the library finds them long enough.
 _FIRST_BATCH = 64
 _BATCH_GROWTH = 4
+
+
+class Receipt:
+    """What one call has sent and been told, which outlives an exception that interrupts it.
+
+    A signal's handler may raise between any two steps of Python's, so native.cc fills this in.
+    """
+
+    ENTRY = Entry
+    requests = b""  # The last that have begun.
+    replies: list[Reply] = []  # Empty while those are open.
+    cancelled: list[Entry] | None = None  # Gets the listing of a clear.
+    resolving: BaseException | None = None  # What a `resolve` was asked about.
+
+    @classmethod
+    def of_clear(cls, cancelled: list[Entry] | None) -> Receipt:
+        receipt = cls()
+        receipt.cancelled = cancelled
+        return receipt
+
+    @classmethod
+    def of_resolve(cls, exception: BaseException) -> Receipt:
+        receipt = cls()
+        receipt.resolving = exception
+        return receipt
+
+    def call(self) -> int:
+        return int(_CALL_AND_KEY.unpack_from(self.requests)[0]) if self.requests else 0
+
+    def is_open(self) -> bool:
+        return bool(self.requests) and not self.replies
+
+    def owes_rows(self) -> bool:
+        return self.is_open() and self.call() in (*_SWEEPS, *_LISTINGS)
+
+    def fills(self) -> list[Taken]:
+        if self.resolving is not None:
+            return list(getattr(self.resolving, "fills", ()))
+        return _fills(self.replies[0]) if self.replies and self.call() in _SWEEPS else []
+
+
+def origin_of(exception: BaseException) -> Receipt | Unknown:
+    """A timeout of asyncio's, or a second signal's exception, only links to what has ended the call."""
+    link: BaseException | None = exception
+    while isinstance(link, BaseException) and not isinstance(link, Error):
+        receipt: Receipt | None = vars(link).get(RECEIPT)
+        if receipt is not None:
+            return receipt if receipt.resolving is None else origin_of(receipt.resolving)
+        link = link.__cause__ or link.__context__
+    if isinstance(link, Unknown):
+        return link
+    raise Invalid("this is neither an `Unknown` nor an exception that has interrupted a call")
 
 
 def _request(
@@ -151,13 +208,13 @@ def _updates(requests: Iterable[bytes]) -> Steps[None]:
     _results((yield b"".join(requests)), lambda reply: None)
 
 
-def create(name: str, exist_ok: bool) -> Steps[int]:
+def create(name: str, exist_ok: bool, make: Callable[[int, str], T]) -> Steps[T]:
     while True:
         reply = yield from _one(_named(_CREATE, name), _EXISTS if exist_ok else _OK)
         if reply[_STATUS] == _EXISTS:  # Another client may drop it before it is opened.
             reply = yield from _one(_named(_OPEN, name), _NO_SUCH_LIST)
         if reply[_STATUS] == _OK:
-            return reply[_LIST]
+            return make(reply[_LIST], name)
 
 
 def open_list(name: str) -> Steps[int]:
@@ -261,10 +318,14 @@ def batch(steps: Iterable[bytes]) -> Steps[None]:
         return
     if reply[_STATUS] == _INVALID:
         raise Invalid("a key that is present before and after a batch must keep its account")
+    raise _error_of_batch(reply)
+
+
+def _error_of_batch(reply: Reply) -> Error:
     error = _error(reply)
     if reply[_STATUS] in (_EXISTS, _ABSENT, _DIFFERS, _CROSSES):
         error.step = reply[_STEP]
-    raise error
+    return error
 
 
 def _taken(reply: Reply) -> Taken:
@@ -301,15 +362,56 @@ def sweep(
     raise error
 
 
-def resolve(unknown: Unknown) -> Steps[Taken | list[Taken] | int | None]:
-    reply = yield from _one(_request(_RESOLVE, value=checked("doubt", unknown.doubt)), _INVALID)
+Resolved = Union[Taken, list[Taken], int, None]
+
+
+def _answer(call: int, reply: Reply) -> Resolved:
+    if call in _SWEEPS:
+        return _fills(reply)
+    if call in (_TAKE, _TAKE_FOR):
+        return _taken(reply)
+    return reply[_VALUE] if call in _GIVING_A_NUMBER else None
+
+
+def _resolve_doubt(doubt: int) -> Steps[Resolved]:
+    reply = yield from _one(_request(_RESOLVE, value=checked("doubt", doubt)), _INVALID)
     if reply[_STATUS] == _INVALID:
         raise Invalid("this is no doubt of this client's, or one of a clear or a drop, which is to be repeated")
-    if reply[_RESOLVED] == _SWEEP:
-        return _fills(reply)
-    if reply[_RESOLVED] in (_TAKE, _TAKE_FOR):
-        return _taken(reply)
-    return reply[_VALUE] if reply[_RESOLVED] in (_REMOVE, _REMOVE_IF, _MOVE) else None
+    return _answer(reply[_RESOLVED], reply)
+
+
+def _resolve_interrupted(receipt: Receipt) -> Steps[Resolved]:
+    call = receipt.call()
+    if receipt.is_open():
+        raise Invalid("the call is still open, in another client")
+    if call in _UPDATES and len(receipt.replies) > 1:
+        _results(receipt.replies, lambda reply: None)
+        return None
+    if call not in _UPDATES or receipt.replies[0][_STATUS] == _UNAVAILABLE:
+        raise NotDone("the call was interrupted, and has changed nothing")
+    (reply,) = receipt.replies
+    if reply[_STATUS] == _UNKNOWN:
+        return (yield from _resolve_doubt(reply[_DOUBT]))
+    if reply[_STATUS] == _OK:
+        return [] if call in _SWEEPS else _answer(call, reply)  # `resolve` adds the fills.
+    if reply[_STATUS] == _ABSENT and call in (_TAKE, _TAKE_FOR):
+        return None
+    raise _error_of_batch(reply) if call == _BATCH else _error(reply)
+
+
+def resolve(exception: BaseException) -> Steps[Resolved]:
+    origin = origin_of(exception)
+    if isinstance(origin, Unknown):
+        return (yield from _resolve_doubt(origin.doubt))
+    untold = origin.fills()[len(getattr(exception, "fills", ())) :]
+    try:
+        further = yield from _resolve_interrupted(origin)
+    except Error as error:
+        if untold and isinstance(error, NotDone):
+            return untold
+        error.fills = untold
+        raise
+    return untold + further if isinstance(further, list) else further
 
 
 def replacement(of: int, key: AnyKey, old: int, new: int) -> bytes:
@@ -382,15 +484,14 @@ def look(lists: Iterable[int], levels: int) -> Steps[list[list[Level]]]:
 
 
 def clear(of: int, account: int | None, cancelled: list[Entry] | None) -> Steps[int]:
-    of_all, of_one = (_CLEAR, _CLEAR_ACCOUNT) if cancelled is None else (_CLEAR_LISTING, _CLEAR_ACCOUNT_LISTING)
+    """Its receipt fills `cancelled`."""
+    of_all, of_one = (_CLEAR, _CLEAR_ACCOUNT) if cancelled is None else _LISTINGS
     if cancelled is not None and not isinstance(cancelled, list):
         raise TypeError(f"`cancelled` is a list, not {type(cancelled).__name__}")
     if account is None:
         (reply,) = yield _request(of_all, of)
     else:
         (reply,) = yield _request(of_one, of, account=checked("account", account, ACCOUNTS))
-    if cancelled is not None:
-        cancelled.extend(_native.entries(Entry, reply[_ROWS]))
     if reply[_STATUS] != _OK:
         raise _error(reply)
     return reply[_VALUE]

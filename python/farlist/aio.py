@@ -4,7 +4,11 @@
         asks = await client.create("ACME.asks", exist_ok=True)
         await asyncio.gather(*(asks.insert((995, 1, n), 100) for n in range(64)))
 
-A call that is cancelled, as by a timeout, may still take effect, as after `Unknown`.
+A call that is cancelled, as by a timeout, may still take effect, as after `Unknown`. Pass
+its CancelledError, or the TimeoutError that came of it, to `resolve`. A sweep, and a clear
+with `cancelled`, first go on to their end, unless they are cancelled again. The
+CancelledError then has the sweep's `fills`, and `cancelled` is filled.
+
 Of a cancelled `_many` call, no more begin. A call for a key of an open `_many` call
 waits for that, within its deadline.
 """
@@ -22,9 +26,10 @@ from contextvars import Context
 from typing import Any, TypeVar
 
 from . import _calls, _native, _values
+from ._calls import Receipt
 from ._lists import BaseList, number_of, records_of, walks_of
 from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Changes, Entry, Level, Taken
-from .errors import Unknown
+from .errors import Error
 from .steps import Step, packed
 
 __all__ = ["Client", "List", "connect"]
@@ -32,7 +37,7 @@ __all__ = ["Client", "List", "connect"]
 T = TypeVar("T")
 
 _WAITING_SHARE = 0.75  # Of its deadline, for which a call may wait to begin, as in the library.
-_CLOSING_POLL_S = 0.001
+_ENDING_POLL_S = 0.001
 
 
 class List(BaseList["Client"]):
@@ -105,7 +110,7 @@ class List(BaseList["Client"]):
         return await self._client._run(_calls.depth(self._id, levels))
 
     async def clear(self, account: int | None = None, cancelled: list[Entry] | None = None) -> int:
-        return await self._client._run(_calls.clear(self._id, account, cancelled))
+        return await self._client._run(_calls.clear(self._id, account, cancelled), Receipt.of_clear(cancelled))
 
     async def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> AsyncIterator[Entry]:
         walk = _calls.Walk(self._id, start, limit)
@@ -122,7 +127,7 @@ class List(BaseList["Client"]):
         return await self._client._run(_calls.to_numpy(walk, accounts))
 
 
-class _Awaited(asyncio.Future[list[_calls.Reply]]):
+class _Awaited(asyncio.Future[None]):
     """A future whose task can be cancelled even if its waking has been lost.
 
     asyncio loses a waking if a signal's handler raises while that is being queued or begun. A plain
@@ -131,10 +136,10 @@ class _Awaited(asyncio.Future[list[_calls.Reply]]):
 
     wakings: Sequence[tuple[Callable[[Any], object], Context]] = ()  # Until the task has gone on.
 
-    def deliver(self, replies: list[_calls.Reply]) -> None:
+    def deliver(self) -> None:
         # To note them in `add_done_callback` would let a handler raise within the task's own step.
         self.wakings = tuple(self._callbacks or ())
-        self.set_result(replies)
+        self.set_result(None)
 
     def cancel(self, msg: object = None) -> bool:
         if self.wakings:
@@ -188,7 +193,7 @@ class Client:
         await asyncio.shield(self._closing)
 
     async def create(self, name: str, *, exist_ok: bool = False) -> List:
-        return List(self, await self._run(_calls.create(name, exist_ok)), name)
+        return await self._run(_calls.create(name, exist_ok, functools.partial(List, self)))
 
     async def open(self, name: str) -> List:
         return List(self, await self._run(_calls.open_list(name)), name)
@@ -209,10 +214,10 @@ class Client:
         await self._run(_calls.drop(name))
 
     async def clear_all(self, account: int | None = None, cancelled: list[Entry] | None = None) -> int:
-        return await self._run(_calls.clear(_calls.EVERY_LIST, account, cancelled))
+        return await self._run(_calls.clear(_calls.EVERY_LIST, account, cancelled), Receipt.of_clear(cancelled))
 
-    async def resolve(self, unknown: Unknown) -> Taken | list[Taken] | int | None:
-        return await self._run(_calls.resolve(unknown))
+    async def resolve(self, unknown: BaseException) -> Taken | list[Taken] | int | None:
+        return await self._run(_calls.resolve(unknown), Receipt.of_resolve(unknown))
 
     async def names(self) -> list[str]:
         return await self._run(_calls.names())
@@ -227,21 +232,38 @@ class Client:
         if asyncio.get_running_loop() is not self._loop:
             raise ValueError("the client belongs to another event loop")
 
-    async def _run(self, steps: _calls.Steps[T]) -> T:
+    async def _run(self, steps: _calls.Steps[T], receipt: Receipt | None = None) -> T:
         if self._closing is not None:
             raise ValueError("the client is closed")
+        receipt = receipt or Receipt()
         self._running += 1
         try:
+            if receipt.resolving is not None and isinstance(origin := _calls.origin_of(receipt.resolving), Receipt):
+                await self._outlast(origin)
             requests = next(steps)
             while True:
-                requests = steps.send(await self._call(requests))
+                requests = steps.send(await self._call(requests, receipt))
         except StopIteration as end:
             result: T = end.value
             return result
+        except Error:
+            raise
+        except BaseException as interruption:
+            interruption.__dict__[_calls.RECEIPT] = receipt  # Before any call, where a handler could run again.
+            if isinstance(interruption, asyncio.CancelledError) and receipt.owes_rows():
+                await self._outlast(receipt)
+            interruption.__dict__["fills"] = receipt.fills()
+            raise
         finally:
             self._running -= 1
 
-    async def _call(self, requests: bytes) -> list[_calls.Reply]:
+    async def _outlast(self, receipt: Receipt) -> None:
+        """Waits for a call whose own waking has been given up."""
+        while receipt.is_open() and not self._connection.is_idle():
+            await asyncio.sleep(_ENDING_POLL_S)
+            self._poll_again()
+
+    async def _call(self, requests: bytes, receipt: Receipt) -> list[_calls.Reply]:
         """The library orders a key's calls as they begin (O1), and most of a long batch begins late.
 
         So a later call for one of its keys waits here until it has ended, and holds up others until it has begun.
@@ -253,7 +275,7 @@ class Client:
         keys = _calls.keys_of(requests) if is_long or self._last_for_key else set()
         ahead = {self._last_for_key[key] for key in keys if key in self._last_for_key}
         if not is_long and not ahead:
-            return await self._submit(requests)
+            return await self._submit(requests, receipt)
 
         turn, made_at = _Turn(keys, self._loop), self._loop.time()
         try:
@@ -271,7 +293,7 @@ class Client:
             if is_long:
                 replies: list[_calls.Reply] = []
                 try:
-                    replies = await self._submit(requests)
+                    replies = await self._submit(requests, receipt)
                     return replies
                 finally:
                     if _calls.ends_unanswered(replies):
@@ -286,7 +308,7 @@ class Client:
             except BaseException:
                 self._pass_turns()
                 raise
-        return await self._submit(requests)  # Before those behind it wake.
+        return await self._submit(requests, receipt)  # Before those behind it wake.
 
     def _pass_turns(self) -> None:
         """A signal's handler may raise between any two steps, so each can be repeated until `popleft`."""
@@ -304,16 +326,17 @@ class Client:
                     self._changed_turns.append(later)
                 turn.behind.clear()
             elif not turn.ahead and not turn.has_come.done():
-                turn.has_come.deliver([])
+                turn.has_come.deliver()
             self._changed_turns.popleft()
 
-    async def _submit(self, requests: bytes) -> list[_calls.Reply]:
+    async def _submit(self, requests: bytes, receipt: Receipt) -> list[_calls.Reply]:
         if not requests:
             return []
-        number = self._connection.submit(requests)
+        number = self._connection.submit(requests, receipt)
         self._open[number] = awaited = _Awaited(loop=self._loop)
         try:
-            return await awaited
+            await awaited
+            return receipt.replies
         except asyncio.CancelledError:
             self._connection.stop(number)
             raise
@@ -326,7 +349,7 @@ class Client:
             for number in self._connection.poll():
                 future = self._open.get(number)
                 if future is not None and not future.done():
-                    future.deliver(self._connection.replies(number))
+                    future.deliver()
                 self._open.pop(number, None)
                 self._connection.forget(number)
         except BaseException:
@@ -340,8 +363,8 @@ class Client:
     async def _close(self) -> None:
         try:
             while self._running or not self._connection.is_idle():
-                await asyncio.sleep(_CLOSING_POLL_S)
-            await self._call(_calls.SETTLE)
+                await asyncio.sleep(_ENDING_POLL_S)
+            await self._call(_calls.SETTLE, Receipt())
         finally:
             self._loop.remove_reader(self._descriptor)
         await asyncio.to_thread(self._connection.close)

@@ -8,9 +8,10 @@ from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
 from . import _calls, _native, _values
+from ._calls import Receipt
 from ._lists import BaseList, number_of, records_of, walks_of
 from ._values import ENTRY_DTYPE, LEAST_KEY, AnyEntry, AnyKey, Array, Changes, Entry, Key, Level, Taken
-from .errors import Absent, Unknown
+from .errors import Absent, Error
 from .steps import Step, packed
 
 __all__ = ["ENTRY_DTYPE", "Changes", "Client", "Entry", "Key", "Level", "List", "Taken", "connect"]
@@ -149,7 +150,7 @@ class List(BaseList["Client"]):
         It is a walk, and not atomic. After `Unknown` it may have done a part, so repeat it.
         `cancelled` gets the entries that it is known to have cancelled, even if it raises.
         """
-        return self._client._run(_calls.clear(self._id, account, cancelled))
+        return self._client._run(_calls.clear(self._id, account, cancelled), Receipt.of_clear(cancelled))
 
     def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> Iterator[Entry]:
         """Up to `limit` entries with keys from `start` on, in strictly ascending order.
@@ -181,8 +182,11 @@ class Client:
     share a client, and then take turns, in order. A call waits up to `deadline_s` for
     its turn too, and then raises `Unavailable`. Threads that are to work at once need a
     client each. A forked child must connect anew. `metrics_listen`, as HOST:PORT,
-    serves this client's figures to Prometheus. Ctrl-C is noticed between calls, and
-    between the batches of a walk.
+    serves this client's figures to Prometheus.
+
+    Ctrl-C is noticed as a call ends, and between the batches of a walk. So the call may
+    have taken effect. Pass the exception, or any other that a signal's handler has raised,
+    to `resolve`. It has a sweep's `fills`, and a clear has filled `cancelled`.
     """
 
     def __init__(
@@ -209,7 +213,7 @@ class Client:
 
     def create(self, name: str, *, exist_ok: bool = False) -> List:
         """A name is 1 to 32 of A-Za-z0-9._- and signs such as +=&:^@. Raises `Invalid`, `Exists` or `Full`."""
-        return List(self, self._run(_calls.create(name, exist_ok)), name)
+        return self._run(_calls.create(name, exist_ok, functools.partial(List, self)))
 
     def open(self, name: str) -> List:
         """Raises `NoSuchList` or `Invalid`."""
@@ -243,14 +247,18 @@ class Client:
 
     def clear_all(self, account: int | None = None, cancelled: list[Entry] | None = None) -> int:
         """`List.clear` in every list."""
-        return self._run(_calls.clear(_calls.EVERY_LIST, account, cancelled))
+        return self._run(_calls.clear(_calls.EVERY_LIST, account, cancelled), Receipt.of_clear(cancelled))
 
-    def resolve(self, unknown: Unknown) -> Taken | list[Taken] | int | None:
+    def resolve(self, unknown: BaseException) -> Taken | list[Taken] | int | None:
         """What the `take`, `remove` or `move` that raised `unknown` would have returned, a `sweep`'s further fills, or else None.
 
         Raises `NotDone` if it has not taken effect, and `Forgotten` after a minute.
+
+        `unknown` may also be an exception that has interrupted an update, such as KeyboardInterrupt.
+        This then raises what the update would have, such as `Exists` or `Incomplete`, and gives a
+        clear's count. Of a sweep it gives those fills that the exception does not have.
         """
-        return self._run(_calls.resolve(unknown))
+        return self._run(_calls.resolve(unknown), Receipt.of_resolve(unknown))
 
     def names(self) -> list[str]:
         """The name of every list, sorted."""
@@ -267,14 +275,22 @@ class Client:
         """What this client has done since it connected: round trips, helps and so on."""
         return self._connection.stats()
 
-    def _run(self, steps: _calls.Steps[T]) -> T:
+    def _run(self, steps: _calls.Steps[T], receipt: Receipt | None = None) -> T:
+        receipt = receipt or Receipt()
         try:
             requests = next(steps)
             while True:
-                requests = steps.send(self._connection.call(requests))
+                self._connection.call(requests, receipt)
+                requests = steps.send(receipt.replies)
         except StopIteration as end:
             result: T = end.value
             return result
+        except Error:
+            raise
+        except BaseException as interruption:
+            interruption.__dict__[_calls.RECEIPT] = receipt  # Before any call, where a handler could run again.
+            interruption.__dict__["fills"] = receipt.fills()
+            raise
 
 
 connect = Client

@@ -143,11 +143,10 @@ def test_create_gives_a_list_though_the_one_that_existed_is_dropped_before_it_is
         class DropsAfterOneCall:
             close = connection.close
 
-            def call(self, requests):
-                replies = connection.call(requests)
+            def call(self, *arguments):
+                connection.call(*arguments)
                 if drops:
                     cluster.perform(drops.pop())
-                return replies
 
         client._connection = DropsAfterOneCall()
         assert client.create("a", exist_ok=True).count() == 0
