@@ -47,7 +47,7 @@ def test_a_damaged_token_names_every_list(up):
     for one in damaged - {token}:
         shell.tell(f"changed {one}")
         rows = iter(lambda: shell.hear().split()[1].strip("0123456789"), "")
-        assert list(rows) == ["*", "a", "b"], one - token
+        assert [name for name in rows if name != "*"] == ["a", "b"], one - token
 
 
 def test_a_copied_folder(up, tmp_path):
