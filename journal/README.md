@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)
 - [One amended order kept a distant client from reading or dropping its list](bugs/amended-order-outran-reads.md)
 - [`changed` could hide a drop from clients that took turns](bugs/changed-after-another-client.md)
+- [`changed` named nothing for a token that was damaged, or from before a restore](bugs/token-of-another-history.md)
 - [`changed` still hid a drop from a new shell, and from a client with a token of the same era](bugs/token-of-another-client.md)
 - [Copies of two partners' disks lost their homes](bugs/copied-votes-end-partners.md)
 - [A copy of a node put its old witnesses back into the record](bugs/copy-undoes-a-change-of-witnesses.md)
@@ -371,6 +372,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`replay` stored a single row of the wrong width shifted](bugs/replay-one-odd-row.md)
 - [`replay` refused sound traces, and still misread a split number](bugs/replay-refuses-sound-traces.md)
 - [`replay` refused numbered traces that were put end to end](bugs/replay-repeated-header-with-hash.md)
+- [`replay` stored the account 12,345 as 12](bugs/replay-splits-accounts.md)
 - [`replay` stored shifted values if every row lacked the same cell](bugs/replay-rows-all-short.md)
 - [A hangup ended `replay` under `nohup`](bugs/replay-under-nohup.md)
 - [A report that replaced an earlier one lost its group](bugs/report-lost-its-group.md)
@@ -442,6 +444,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The shell forgot all but its latest doubt](bugs/shell-drops-doubts.md)
 - [A forgotten doubt hid the shell's earlier ones](bugs/shell-forgotten-hides-doubts.md)
 - [With `--in-flight`, inserts missed the room that earlier commands made](bugs/shell-full-in-flight.md)
+- [With `--in-flight`, a cancel overtook its insert, and the wrong book traded](bugs/shell-guesses-lists.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
 - [With `--in-flight` the shell answered out of order](bugs/shell-overlaps.md)
@@ -503,6 +506,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The tutorial hung in the interpreter that it starts](bugs/tutorial-at-the-prompt.md)
 - [The tutorial's `disconnect` never gave up, and `match` hid a resting order](bugs/tutorial-disconnect.md)
 - [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
+- [Ctrl-C or a cancelled task lost listings, fills and doubts](bugs/interrupt-drops-replies.md)
 - [Ctrl-C lost a fill of the tutorial's matcher](bugs/tutorial-ctrl-c.md)
 - [The tutorial did not name an order that might rest](bugs/tutorial-hides-a-resting-order.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
