@@ -32,6 +32,8 @@ struct RelayPolicy {
   double messages_per_round_trip = 6;
   // Relaying ends when the load has been below half the budget for this long.
   Nanos calm_time = kSecond;
+  // Whether any node is on another machine. Otherwise late replies tell of no full link.
+  bool crosses_a_link = false;
 };
 
 // A TCP transport that, while `policy` calls for it, sends through the relays of a grid

@@ -4,6 +4,10 @@
 // That depends on all the clients of a machine together. Each tells its entry how many messages it
 // has sent, and learns the machine's *load*: the messages a second of all of them, whichever way
 // they went. A client relays while the load is above the machine's *budget*.
+//
+// A link may carry less than that, and a full one slows the calls, so that the load never gets
+// there. But it shows: reply after reply comes late. The client then relays at once. If that
+// recurs as soon as it goes directly again, it takes half of that load for its budget (Z5).
 // journal/relay-on-demand.md has the measurements.
 #pragma once
 
@@ -12,7 +16,9 @@
 #include <cstdint>
 #include <optional>
 #include <utility>
+#include <vector>
 
+#include "base/rest.h"
 #include "base/time.h"
 #include "fabric/connect.h"
 
@@ -59,9 +65,34 @@ class LoadGauge {
 
   void hear_load(uint64_t messages_per_second, Nanos now) {
     if (policy_.least_budget == 0) return;
-    const auto load = static_cast<double>(messages_per_second);
-    if (load > (relays_until_ > now ? budget() / 2 : budget())) relay_from(now);
+    load_ = static_cast<double>(messages_per_second);
+    rest_.end_if_due(now);
+    if (load_ > (relays_until_ > now ? budget() / 2 : budget())) relay_from(now);
+    if (should_relay_ && relays_until_ <= now) left_relays_at_ = now;
     should_relay_ = relays_until_ > now;
+  }
+
+  // Of a direct reply from one of so many `nodes`: how long it was seen to take, and the quickest
+  // on its path. Returns whether the link seems to be full.
+  bool hear_reply(NodeId node, size_t nodes, Nanos took, Nanos quickest, Nanos now) {
+    if (!policy_.crosses_a_link) return false;
+    if (took < 2 * quickest + kLeastQueue) {
+      late_replies_ = 0;
+      late_nodes_.clear();
+      return false;
+    }
+    if (std::ranges::count(late_nodes_, node) == 0) late_nodes_.push_back(node);
+    if (++late_replies_ < kLateInARow || late_nodes_.size() < std::min(nodes, kLateInARow)) {
+      return false;
+    }
+    if (should_relay_) return true;
+    // One such time may have been a hiccup.
+    if (now - left_relays_at_ < 2 * policy_.calm_time) {
+      carried_ = std::max(kLeastCarried, load_ / 2);
+      rest_.note_slow(now);
+    }
+    relay_from(now);
+    return true;
   }
 
   // Of a direct connection to another machine, when nothing is queued.
@@ -69,6 +100,7 @@ class LoadGauge {
 
   // In messages a second.
   double budget() const {
+    if (rest_.is_on()) return std::min(carried_, policy_.least_budget);
     if (round_trip_ <= 0) return policy_.least_budget;
     return std::max(policy_.least_budget,
                     policy_.messages_per_round_trip * kSecond / static_cast<double>(round_trip_));
@@ -77,6 +109,9 @@ class LoadGauge {
  private:
   static constexpr Nanos kReportPeriod = 50 * kMillisecond;
   static constexpr double kBurst = 512;  // Messages above the budget, as in a short walk.
+  static constexpr Nanos kLeastQueue = 5 * kMillisecond;
+  static constexpr size_t kLateInARow = 3;  // Fewer nodes may be slow themselves.
+  static constexpr double kLeastCarried = 500;
 
   void relay_from(Nanos now) {
     should_relay_ = true;
@@ -87,7 +122,13 @@ class LoadGauge {
   bool should_relay_ = true;
   Nanos relays_until_ = 0;
   Nanos round_trip_ = 0;
-  double excess_ = 0;  // A leaky bucket, which drains at the budget's rate.
+  double load_ = 0;
+  size_t late_replies_ = 0;  // Since the last that was in time.
+  std::vector<NodeId> late_nodes_;
+  Nanos left_relays_at_ = 0;
+  Rest rest_;
+  double carried_ = 0;  // The budget during the rest.
+  double excess_ = 0;   // A leaky bucket, which drains at the budget's rate.
   Nanos counted_at_ = 0;
   uint32_t unreported_ = 0;
   Nanos next_report_ = 0;
