@@ -136,6 +136,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Seventeen filling homes stopped all standbys, drains and relief](bugs/filling-homes-stop-the-upkeep.md)
 - [The same code got different verdicts from CI](bugs/chance-in-ci.md)
 - [A list that had answered `no_such_list` came back from a fallback](bugs/dropped-list-comes-back.md)
+- [Clients stayed on direct connections that their own traffic had filled](bugs/direct-on-a-full-link.md)
+- [`accept` took one late reply for an answer](bugs/accept-gives-up-at-a-late-reply.md)
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [`accept --last-copy` damaged lists, and named none](bugs/accepted-copy-damages-lists.md)
 - [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)

@@ -1,7 +1,9 @@
 """Homes whose last copy cannot be proved current, and `accept`."""
 
 import base64
+import contextlib
 import signal
+import subprocess
 import time
 
 import pytest
@@ -50,6 +52,25 @@ def test_an_accept_that_another_overtakes_blames_no_node(deploy, stall, verdict)
     slower = stall(cluster, "accept", verdict, at=("send", LOOK_UP_OF_A_HOME))
     assert not cluster.run("accept", verdict).startswith("0 ")
     assert resume(slower)[0] == 0
+    assert cluster.status()["homes_unproven"] == 0
+
+
+@pytest.mark.parametrize("verdict", ["--last-copy", "--loss"])
+def test_accept_outlasts_a_stall_of_the_nodes_that_have_the_last_copies(up, verdict):
+    cluster = up(nodes=4, memory_mib=16, transport="tcp")
+    with cluster.two_nodes_that_homes_need() as doomed:
+        send(signal.SIGKILL, doomed)
+    for node in doomed:
+        cluster.restart(node["id"])
+    status = cluster.await_status(lambda s: s["homes_unproven"] and not s["homes_out_of_reach"])
+    stalled = [node for node in status["nodes"] if node["id"] not in {gone["id"] for gone in doomed}]
+    send(signal.SIGSTOP, status["janitors"] + stalled)
+    accept = cluster.start("accept", verdict, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        accept.wait(2)
+    send(signal.SIGCONT, stalled + status["janitors"])
+    said, complaint = accept.communicate()
+    assert accept.returncode == 0 and not said.startswith("0 "), said + complaint
     assert cluster.status()["homes_unproven"] == 0
 
 
