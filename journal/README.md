@@ -194,6 +194,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
 - [Closing a Python client lost the outcome of another thread's batch](bugs/close-cuts-a-batch.md)
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
+- [A plain `down` or `up` deleted a durable cluster, and a power cut brought a discarded one back](bugs/folder-says-too-late.md)
+- [Another user, or the host's rules on namespaces, kept a cluster of `up --durable` stopped](bugs/up-could-not-come-back.md)
+- [`recover` made a trading cluster pass for half restored](bugs/recover-revives-a-restore.md)
 - [Another user could keep a durable node from starting](bugs/stranger-locks-the-data-folder.md)
 - [Silent callers used up a node's open files](bugs/stranger-uses-up-the-files.md)
 - [A command went on in the next cluster of its name](bugs/command-meets-a-successor.md)
@@ -219,7 +222,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Three wrong assumptions, of etcd and of locked memory](bugs/assumptions-of-etcd-and-locked-memory.md)
 - [The last machine served no dump beside a slow etcd](bugs/dump-beside-a-slow-etcd.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
-- [A save that is killed while it stops the nodes cannot be run again (open)](bugs/save-killed-while-stopping.md)
+- [A save that was killed while it stopped the nodes could not be run again](bugs/save-killed-while-stopping.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
 - [The embedded directory never dropped a last machine's links](bugs/embedded-directory-keeps-links.md)
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)

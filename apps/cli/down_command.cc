@@ -138,6 +138,27 @@ Answer<void> undo(const Arguments& arguments) {
   return {};
 }
 
+std::filesystem::path whole_path(const std::string& file) {
+  std::error_code error;
+  const std::filesystem::path whole = std::filesystem::canonical(file, error);
+  return error ? std::filesystem::path(file) : whole;
+}
+
+// For a cluster that an earlier run has saved, and begun to remove.
+Answer<void> finish_saved(const Folder& folder, const std::filesystem::path& saved_to,
+                          const std::string& file) {
+  if (std::error_code error; !equivalent(saved_to, file, error)) {
+    return failure(
+        "an earlier `down` has saved the lists to {}, and has begun to remove the cluster. Run "
+        "this "
+        "again with that file, or without --save",
+        saved_to.string());
+  }
+  FARLIST_TRY(LocalCluster::stop(folder, saved_to));
+  fmt::print("An earlier `down` has saved the lists to {}.\n", file);
+  return {};
+}
+
 Answer<void> stop_in_folder(const Arguments& arguments) {
   const Answer<Folder> folder = Folder::open(arguments.cluster);
   FARLIST_TRY(folder);
@@ -153,11 +174,17 @@ Answer<void> stop_in_folder(const Arguments& arguments) {
     }
   }
   if (!arguments.file) return LocalCluster::stop(*folder);
-  FARLIST_TRY(LocalCluster::check_not_stopped(arguments.cluster));
+  const Answer<Pending> pending = folder->pending();
+  FARLIST_TRY(pending);
+  if (!pending->saved_to.empty()) return finish_saved(*folder, pending->saved_to, *arguments.file);
+  if (!LocalCluster::check_not_stopped(arguments.cluster)) {
+    FARLIST_TRY(LocalCluster::revive(arguments.cluster, LocalCluster::Revival::kAll));
+  }
   FARLIST_TRY(bind_now(arguments.cluster, arguments.secret_file));
   FARLIST_TRY(folder->check_no_successor());  // Or one cluster could be saved, and not stopped.
-  return save_and_then(arguments, *arguments.file,
-                       [&](const Phase&) { return LocalCluster::stop(*folder); });
+  return save_and_then(arguments, *arguments.file, [&](const Phase&) {
+    return LocalCluster::stop(*folder, whole_path(*arguments.file));
+  });
 }
 
 Answer<void> remove_from_etcd(const Arguments& arguments) {

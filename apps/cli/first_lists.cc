@@ -35,7 +35,6 @@ Answer<void> FirstLists::restore_into(const std::string& cluster,
   const Answer<Restored> restored = restore(*client, dump_, RestoreMode::kIntoNewCluster);
   FARLIST_TRY(restored);
   if (!restored->lost.empty()) return failure("homes were lost while the lists were restored");
-  FARLIST_TRY((*directory)->end_phase(phase_));
   fmt::print("Restored {} entries to {} lists.\n", dump_.entries(), dump_.lists.size());
   return {};
 }

@@ -15,9 +15,10 @@ class FirstLists {
  public:
   void add_option(CLI::App& command);
 
+  bool are_given() const { return file_.has_value(); }
   // Reads the file, if one is given. Gives the phase in which the cluster is to be founded.
   Answer<Phase> load();
-  // Requires that the cluster was founded in that phase. Ends it, unless this fails.
+  // Requires that the cluster was founded in that phase. The caller ends it.
   Answer<void> restore_into(const std::string& cluster, const std::string& secret_file) const;
 
  private:

@@ -106,9 +106,12 @@ Answer<void> report_silent_nodes(const Arguments& arguments) {
 }
 
 // No client has been let into a cluster that lacks some of its lists, so nothing is lost with it.
-Answer<void> restore_or_remove(const Arguments& arguments) {
+Answer<void> restore_or_remove(ClusterDirectory& directory, const Arguments& arguments) {
+  if (!arguments.lists.are_given()) return {};
   const Answer<void> restored =
-      arguments.lists.restore_into(arguments.cluster, arguments.secret_file);
+      arguments.lists.restore_into(arguments.cluster, arguments.secret_file).and_then([&] {
+        return directory.end_phase(arguments.spec.phase);
+      });
   if (restored) return {};
   const auto removed = remove_cluster(arguments.cluster, arguments.spec.phase);
   if (!removed) return failure("{}. See `farlist status`", restored.error());
@@ -125,14 +128,20 @@ Answer<void> init(Arguments arguments) {
   const Answer<Location> location = Location::resolve(arguments.cluster);
   FARLIST_TRY(location);
   FARLIST_TRY(location->read_secret(arguments.secret_file));
-  const auto directory = location->open_directory(arguments.secret_file);
+  auto directory = location->open_directory(arguments.secret_file);
   FARLIST_TRY(directory);
   await_directory(**directory, arguments);
+  if (arguments.lists.are_given()) {
+    const Answer<bool> was_removed = remove_if_half_restored(**directory, arguments.cluster);
+    FARLIST_TRY(was_removed);
+    if (*was_removed) directory = location->open_directory(arguments.secret_file);
+    FARLIST_TRY(directory);
+  }
   FARLIST_TRY(agree_on_settings(**directory, arguments));
   remark("Waiting for {} nodes to join.\n", arguments.spec.nodes);
   FARLIST_TRY(await_nodes(**directory, arguments));
   FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file, arguments.spec.phase));
-  FARLIST_TRY(restore_or_remove(arguments));
+  FARLIST_TRY(restore_or_remove(**directory, arguments));
   FARLIST_TRY(report_silent_nodes(arguments));
   fmt::print(
       "The cluster is serving. Run `farlist janitor` on two or three machines, "

@@ -1,6 +1,8 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "directory/location.h"
+#include "local/local_cluster.h"
 #include "recovery/recovery.h"
 
 namespace farlist::cli {
@@ -27,6 +29,22 @@ void print(const recovery::Summary& summary) {
   }
 }
 
+Answer<void> recover_and_report(const recovery::Options& options) {
+  const Answer<recovery::Summary> summary = recovery::recover(options);
+  FARLIST_TRY(summary);
+  print(*summary);
+  if (summary->result == recovery::Summary::Result::kWasCurrent) return {};
+  FARLIST_TRY(LocalCluster::open_after_recovery(options.cluster));
+  const auto settings =
+      open_directory(options.cluster, options.secret_file).and_then([](const auto& directory) {
+        return directory->required_settings();
+      });
+  if (settings && settings->phase != Phase()) {
+    fmt::print("Calls still fail: {}.\n", settings->phase.explain());
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_recover(CLI::App& program) {
@@ -37,7 +55,7 @@ void add_recover(CLI::App& program) {
        "--cluster etcd://10.0.0.1:2379/floor\n\n"
        "Leave the nodes running. Connected clients trade on, and nothing need be restarted.\n"
        "One machine may be down. If this is interrupted, run it again."},
-      [options] { return to_exit(recovery::recover(*options).map(print)); });
+      [options] { return to_exit(recover_and_report(*options)); });
   add_cluster_option(command, options->cluster);
   command.add_flag("--give-up-data", options->gives_up_data,
                    "If some home may have its current copy only on silent machines, or too few "

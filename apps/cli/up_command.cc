@@ -19,6 +19,15 @@ struct Arguments {
   FirstLists lists;
 };
 
+// A `down --save` that was cut short leaves it closed.
+Answer<void> check_is_open(const std::string& folder) {
+  const Answer<ClusterSettings> settings = open_directory(folder).and_then(
+      [](const auto& directory) { return directory->required_settings(); });
+  FARLIST_TRY(settings);
+  if (settings->phase == Phase()) return {};
+  return failure("the nodes are running, but {}", settings->phase.explain());
+}
+
 Answer<Exit> up(Arguments& arguments, const CLI::App& given) {
   ClusterSpec spec = arguments.spec;
   if (spec.is_durable && given.count("--transport") == 0) arguments.transport = "tcp";
@@ -33,6 +42,7 @@ Answer<Exit> up(Arguments& arguments, const CLI::App& given) {
         LocalCluster::revive(arguments.folder, LocalCluster::Revival::kAll);
     FARLIST_TRY(revived);
     if (*revived) {
+      FARLIST_TRY(check_is_open(arguments.folder));
       fmt::print(
           "The durable cluster in {} is serving, with the nodes and the lists that it had.\n",
           arguments.folder);
@@ -40,15 +50,11 @@ Answer<Exit> up(Arguments& arguments, const CLI::App& given) {
     }
   }
   FARLIST_TRY(arguments.lists.load().map([&](Phase phase) { spec.phase = phase; }));
-  const Answer<LocalCluster> cluster = LocalCluster::start(arguments.folder, spec);
-  FARLIST_TRY(cluster);
-  const std::string secret_file = std::filesystem::path(cluster->address()) / Location::kSecretFile;
-  if (const auto restored = arguments.lists.restore_into(cluster->address(), secret_file);
-      !restored) {
-    FARLIST_TRY(cluster->stop());
-    return failure("the cluster is stopped again, since it did not take the lists: {}",
-                   restored.error());
-  }
+  const LocalCluster::Filler restore = [&](const std::filesystem::path& folder) {
+    return arguments.lists.restore_into(folder, folder / Location::kSecretFile);
+  };
+  FARLIST_TRY(
+      LocalCluster::start(arguments.folder, spec, arguments.lists.are_given() ? restore : nullptr));
   fmt::print("{} nodes of {} MiB on {} machines are serving {} over {}.\n", spec.nodes,
              spec.node_memory_mib(), spec.machine_count(), arguments.folder, arguments.transport);
   return Exit::kOk;
@@ -104,7 +110,7 @@ void add_up(CLI::App& program) {
 The folder, and every folder above it, must belong to you or to root, and be writable by
 nobody else. One above it may also be sticky, like /tmp. Run `down` and `restart` as the
 same user, and where the cluster's pids are visible. Only that user and root can reach
-the etcd that this command starts.
+the etcd that this command starts. If it is cut short, run it again.
 
 On shared memory, give each node a core of its own. The cluster's sparse file in
 /dev/shm then shows 32 GiB, and 8.5 more for every 32 nodes, which `ulimit -f` must

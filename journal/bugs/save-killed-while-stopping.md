@@ -1,11 +1,13 @@
-# A save that is killed while it stops the nodes cannot be run again (open)
+# A save that was killed while it stopped the nodes could not be run again
 
 **Found by** the tester who recorded the last runs under faults, with seed 940569.
 
-**How it shows.** The second `down --save` exits with 2, since homes are out of reach, against P295. The file restores whole. It repeated three times of three, on shared memory.
+**How it showed.** The second `down --save` exited with 2, since homes were out of reach. The file restored whole.
 
-**Cause.** By reading, `check_can_save` wants every home in reach, even once the cluster is marked as saved.
+**Cause.** The second run could not dump again, and nothing said which file the first had saved.
 
-**Why it is open.** No fix was tried. The second run cannot dump again, and must not succeed unless the file that it is given is the one that was saved. The mark does not say which that is.
+**Fix.** Before it ends a process, `down --save` notes in the folder that a removal is pending, and the file's path (Q10). A run with that file finishes the removal. One with another is refused, and names it.
 
-**Test.** `test_a_save_that_is_killed_while_it_stops_*`, which is expected to fail.
+**Cost.** Two syncs.
+
+**Test.** `test_a_save_that_is_killed_once_it_has_stopped_the_nodes_can_be_run_again`. It replaces an expected failure that raced the command for the moment.

@@ -1,17 +1,19 @@
 #include "cluster/folder.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
+#include <random>
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "base/files.h"
 #include "base/folder_lock.h"
 #include "base/wait_until.h"
-#include "cluster/control_block.h"
 #include "directory/location.h"
 
 namespace farlist {
@@ -22,6 +24,14 @@ constexpr std::string_view kProcesses = Location::kProcessesFolder;
 constexpr std::string_view kEtcdData = "etcd";
 constexpr std::string_view kDurableData = "durable";
 constexpr std::string_view kLogs = "logs";
+constexpr std::string_view kSharedNameFile = "shared-name";
+// A line each for the cluster's name and the step, and then the path of the final dump.
+constexpr std::string_view kPendingFile = ".farlist-pending";
+constexpr std::array<std::string_view, 4> kSteps = {"", "founding", "opening", "removal"};
+
+constexpr std::string_view kUsualPrefix = "farlist-";
+// Earlier releases refuse such a name. Some would otherwise take the lists for a dead cluster's.
+constexpr std::string_view kDurablePrefix = "durable-";
 // In the order in which they are removed.
 constexpr std::array kClusterFiles = {
     kDurableData, Location::kStoreAddressFile, Location::kSecretFile, kEtcdData, kProcesses,
@@ -33,6 +43,20 @@ std::string prefix_of(Role role) {
 }
 
 std::string name_of(Role role, size_t index) { return prefix_of(role) + std::to_string(index); }
+
+std::string draw_name(std::string_view prefix) {
+  std::random_device entropy("/dev/urandom");
+  return fmt::format("{}{:016x}", prefix, std::uniform_int_distribution<uint64_t>()(entropy));
+}
+
+// `down` removes the files of this name, which must therefore stay within /dev/shm.
+Answer<std::string> read_name(const std::filesystem::path& file) {
+  Answer<std::string> name = read_own_file(file);
+  FARLIST_TRY(name);
+  const bool has_prefix = name->starts_with(kUsualPrefix) || name->starts_with(kDurablePrefix);
+  if (has_prefix && name->find('/') == std::string::npos) return name;
+  return failure("{} is damaged", file.string());
+}
 
 // A process takes its lock just after it starts, and loses it just before it ends.
 constexpr Nanos kTimeWithoutLock = 5 * kSecond;
@@ -124,12 +148,8 @@ Answer<void> Folder::check_no_successor() const {
 
 Answer<std::string> Folder::shm_name() const {
   if (!holds_cluster()) return failure("there is no cluster in {}", path_.string());
-  Answer<std::string> name = read_own_file(path_ / kShmNameFile);
+  Answer<std::string> name = read_name(path_ / kShmNameFile);
   FARLIST_TRY(check_no_successor());
-  // `down` removes the files of this name, which must therefore stay within /dev/shm.
-  if (name && (!name->starts_with("farlist-") || name->find('/') != std::string::npos)) {
-    return failure("{} is damaged", (path_ / kShmNameFile).string());
-  }
   return name;
 }
 
@@ -140,31 +160,81 @@ Answer<std::string> Folder::identity() const {
   return fmt::format("{} {}", status.st_dev, status.st_ino);
 }
 
-Answer<void> Folder::initialize(const std::string& shm_name) {
+// The name alone does not tell it of a folder that 0.3.0 has made.
+bool Folder::is_durable() const {
+  return holds_cluster() && (occupant().starts_with(kDurablePrefix) || is_taken(durable_data()));
+}
+
+Answer<std::string> Folder::shared_name() const {
+  Answer<std::string> name = shm_name();
+  if (!name || !is_taken(processes() / kSharedNameFile)) return name;
+  return read_name(processes() / kSharedNameFile);
+}
+
+Answer<void> Folder::draw_shared_name() const {
+  FARLIST_TRY(trusted_folder(processes(), IfMissing::kCreate));
+  return write_synced_file(processes() / kSharedNameFile, draw_name(kUsualPrefix));
+}
+
+Answer<Descriptor> Folder::initialize(bool is_durable) {
   for (const std::string_view name : kClusterFiles) {
     if (is_taken(path_ / name)) {
       return failure("{} is in the way; choose another folder", (path_ / name).string());
     }
   }
-  own_ = shm_name;
-  FARLIST_TRY(write_private_file(path_ / kShmNameFile, shm_name));
+  own_ = draw_name(is_durable ? kDurablePrefix : kUsualPrefix);
+  FARLIST_TRY(set_pending({Pending::Step::kFounding}));
+  Answer<Descriptor> founder = open_own_file(path_ / kPendingFile, O_RDONLY);
+  FARLIST_TRY(founder);
+  if (flock(founder->get(), LOCK_EX) != 0) return system_failure("cannot lock {}", path_.string());
+  FARLIST_TRY(write_synced_file(path_ / kShmNameFile, own_));
   FARLIST_TRY(trusted_folder(path_ / kProcesses, IfMissing::kCreate));
   FARLIST_TRY(trusted_folder(path_ / kLogs, IfMissing::kCreate));
-  return {};
+  if (!is_durable) return founder;
+  FARLIST_TRY(trusted_folder(durable_data(), IfMissing::kCreate));
+  FARLIST_TRY(draw_shared_name());
+  return founder;
 }
 
-Answer<void> Folder::make_shared_files() const {
-  const Answer<std::string> name = shm_name();
-  const Answer<std::string> own = identity();
-  FARLIST_TRY(name);
-  FARLIST_TRY(own);
-  FARLIST_TRY(write_private_file(owner_path(*name), *own));
-  return ControlBlock::open(*name) ? Answer<void>() : ControlBlock::create(*name);
+bool Folder::has_founder() const {
+  const Answer<Descriptor> file = open_own_file(path_ / kPendingFile, O_RDONLY);
+  return file && flock(file->get(), LOCK_SH | LOCK_NB) != 0;
 }
 
-void Folder::clear() const {
-  std::error_code ignored;
-  for (const std::string_view name : kClusterFiles) remove_all(path_ / name, ignored);
+Answer<Pending> Folder::pending() const {
+  const std::filesystem::path file = path_ / kPendingFile;
+  const Answer<std::string> text = read_own_file(file);
+  if (!text && !is_taken(file)) return Pending();
+  FARLIST_TRY(text);
+  std::vector<std::string> lines = absl::StrSplit(*text, absl::MaxSplits('\n', 2));
+  lines.resize(3);
+  const auto* const step = std::ranges::find(kSteps, lines[1]);
+  if (step == kSteps.end()) return failure("{} is damaged, or of a later release", file.string());
+  // A program that does not know the file may have put another cluster here.
+  if (holds_cluster() && occupant() != lines[0]) return Pending();
+  return Pending{static_cast<Pending::Step>(step - kSteps.begin()), lines[2]};
+}
+
+Answer<void> Folder::set_pending(const Pending& pending) const {
+  const std::filesystem::path file = path_ / kPendingFile;
+  if (pending.step != Pending::Step::kNone) {
+    const std::string_view step = kSteps[static_cast<size_t>(pending.step)];
+    return write_synced_file(file,
+                             fmt::format("{}\n{}\n{}", own_, step, pending.saved_to.string()));
+  }
+  if (unlink(file.c_str()) != 0 && errno != ENOENT)
+    return system_failure("cannot remove {}", file.string());
+  return sync_names_in(path_);
+}
+
+Answer<void> Folder::clear() const {
+  for (const std::string_view name : kClusterFiles) {
+    std::error_code error;
+    remove_all(path_ / name, error);
+    if (error) return failure("cannot remove {}: {}", (path_ / name).string(), error.message());
+  }
+  FARLIST_TRY(sync_names_in(path_));
+  return set_pending({});
 }
 
 bool Folder::owns(const std::filesystem::path& file) const {

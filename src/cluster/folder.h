@@ -1,12 +1,20 @@
 // The files of a cluster on one machine. Only their owner can read them.
 //
-//   shm-name             the prefix of its files in /dev/shm; created first and removed last
-//   directory, secret    what a client needs (directory/location.h)
-//   processes/ROLE-N     the latest process in each role: its pid and when it started
-//   processes/farlist-*  a node's proof of life (membership/life_lock.h)
-//   etcd/                the members' data
-//   durable/             each node's data folder, and how to start again (local/revival.h)
-//   logs/ROLE-N.log      these stay when the cluster goes
+//   .farlist-pending       the step that `up` or `down` has begun and not ended (`Pending`)
+//   shm-name               the cluster's name, which no other has, and which tells if it is durable
+//   directory, secret      what a client needs (directory/location.h)
+//   processes/ROLE-N       the latest process in each role: its pid and when it started
+//   processes/farlist-*    a node's proof of life (membership/life_lock.h)
+//   processes/shared-name  the prefix of its files in /dev/shm, if that is not its name
+//   etcd/                  the members' data
+//   durable/               each node's data folder
+//   logs/ROLE-N.log        these stay when the cluster goes
+//
+// Q10: The folder says what it holds before it holds it, and that is synced. It says that a
+// founding
+//      is pending before it gets any other file, and stops saying so before any client is let in.
+//      It says that a removal is pending before any file goes. So wherever a command or the power
+//      is cut, the cluster is whole, or the next command knows that it may clear the rest away.
 //
 // Each process holds a lock on its file in processes/ for as long as it lives. The lock decides
 // which process is the cluster's, and the file's text does not: the kernel names a lock's holder by
@@ -18,6 +26,7 @@
 #include <string>
 
 #include "base/trust.h"
+#include "cluster/control_block.h"
 #include "cluster/process.h"
 
 namespace farlist {
@@ -42,6 +51,22 @@ struct Member {
   State state = State::kEnded;
   Process process;        // Unless kRunning, this only has a pid to show, and signals nobody.
   ProcessIdentity named;  // What its file says, which is how the process saw itself.
+};
+
+// What a command has begun to do to the folder's cluster.
+struct Pending {
+  enum class Step : uint8_t {
+    kNone,
+    kFounding,  // No client has been let in.
+    kOpening,   // The cluster has all its first lists, and clients are being let in.
+    kRemoval,
+  };
+
+  // Nothing is lost if the cluster is cleared away.
+  bool is_dispensable() const { return step == Step::kFounding || step == Step::kRemoval; }
+
+  Step step = Step::kNone;
+  std::filesystem::path saved_to{};  // The final dump before a removal, if there was one.
 };
 
 // It stands for the cluster that the folder held when it was opened, or that `initialize` has
@@ -70,16 +95,22 @@ class Folder {
   Answer<std::string> shm_name() const;
   // Something that a cluster's folder keeps when it is renamed, and that a copy of it lacks.
   Answer<std::string> identity() const;
-  // Makes this a cluster's folder. Refuses to touch files of the same names that are not ours.
-  Answer<void> initialize(const std::string& shm_name);
-  // Makes the files in /dev/shm that every cluster has, unless it has them. One holds the
-  // `identity` of their folder.
-  Answer<void> make_shared_files() const;
-  static std::string owner_path(const std::string& shm_name) {
-    return "/dev/shm/" + shm_name + ".owner";
-  }
+  // Whether its nodes keep their lists on disk.
+  bool is_durable() const;
+  // The prefix of the cluster's files in /dev/shm.
+  Answer<std::string> shared_name() const;
+  Answer<void> draw_shared_name() const;
+  Answer<ControlBlock> control_block() const { return shared_name().and_then(ControlBlock::open); }
+
+  // Makes this the folder of a new cluster, whose founding is then pending. Refuses to touch files
+  // of the same names that are not ours. `has_founder` holds while the descriptor stays open.
+  Answer<Descriptor> initialize(bool is_durable);
+  bool has_founder() const;
+  Answer<Pending> pending() const;
+  // This and the next require the folder's lock, and have reached the disk when they return.
+  Answer<void> set_pending(const Pending& pending) const;
   // Removes the cluster's files, except for the logs.
-  void clear() const;
+  Answer<void> clear() const;
   // Whether `clear` would remove that file.
   bool owns(const std::filesystem::path& file) const;
 

@@ -66,8 +66,7 @@ Task<> tend_directory(Memory& memory, std::shared_ptr<Store> store) {
 Answer<void> serve_as_janitor(const std::string& cluster, const ClusterSettings& settings,
                               const Options& options, std::optional<size_t> index) {
   const Answer<ControlBlock> control =
-      index ? Folder::open(cluster).and_then(&Folder::shm_name).and_then(ControlBlock::open)
-            : ControlBlock::unshared();
+      index ? Folder::open(cluster).and_then(&Folder::control_block) : ControlBlock::unshared();
   FARLIST_TRY(control);
   ProcessControl& own = control->of_janitor(index.value_or(0));
   const std::atomic<bool>& cut_off = own.cut_off;

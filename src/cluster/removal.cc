@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/decimal.h"
+#include "client/connect.h"
 #include "directory/binding.h"
 #include "directory/etcd_store.h"
 #include "directory/location.h"
@@ -87,6 +88,25 @@ Answer<ClusterSettings> remove_cluster(const std::string& url,
   for (const std::string& member : members)
     std::ignore = remove_at(member, std::nullopt, removed->cluster_id);
   return removed;
+}
+
+// A backup of etcd may show that phase of a cluster that has long been trading. So the council must
+// confirm the state, which it is asked to do for any answer about a home (C1).
+Answer<bool> remove_if_half_restored(ClusterDirectory& directory, const std::string& url) {
+  const Answer<std::optional<ClusterSettings>> settings = directory.settings();
+  FARLIST_TRY(settings);
+  const ClusterSettings held = settings->value_or(ClusterSettings());
+  if (!held.bootstrapped || held.phase.kind != Phase::kRestoring) return false;
+  FARLIST_TRY(check_versions(held));
+  if (const Answer<Placement> confirmed = directory.placement(0); !confirmed) {
+    return failure(
+        "etcd shows a restore that was cut short, but the nodes do not confirm that: {}. See "
+        "`farlist status`, or, if they have lost their memory, `farlist down --help`",
+        confirmed.error());
+  }
+  FARLIST_TRY(remove_cluster(url, held.phase));
+  release_binding();
+  return true;
 }
 
 Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registration& newcomer) {

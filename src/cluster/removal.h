@@ -11,6 +11,10 @@ namespace farlist {
 // cluster is in that phase. Gives the settings that it had.
 Answer<ClusterSettings> remove_cluster(const std::string& url, const std::optional<Phase>& only_in);
 
+// Removes a cluster that was founded from a dump and has not got all of it, so that no client was
+// ever let in (Q5). This process is then bound to none. Gives false for any other cluster.
+Answer<bool> remove_if_half_restored(ClusterDirectory& directory, const std::string& url);
+
 // Registers a node under the id that it had in the last cluster of this name. A new node keeps off
 // the ids of that cluster, since one that was started with --id can take no other than its own.
 Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registration& newcomer);

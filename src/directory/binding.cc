@@ -12,6 +12,8 @@ std::atomic<fabric::ClusterId> first_cluster = 0;  // No cluster has this id.
 
 void bind_process_to_first_cluster() { process_is_bound = true; }
 
+void release_binding() { first_cluster = 0; }
+
 Answer<void> check_binding(fabric::ClusterId found) {
   if (!process_is_bound) return {};
   fabric::ClusterId first = 0;

@@ -11,6 +11,9 @@ namespace farlist {
 // it reads. A library's user is never bound, and may connect to any number of clusters.
 void bind_process_to_first_cluster();
 
+// For a command that has removed its cluster itself. It is bound to the next that it meets.
+void release_binding();
+
 // Fails if this process is bound to another cluster. ClusterDirectory asks whenever it reads the
 // settings, and every connection begins with that.
 Answer<void> check_binding(fabric::ClusterId found);

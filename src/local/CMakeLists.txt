@@ -7,8 +7,10 @@ add_library(farlist_local STATIC
   launcher.cc
   local_cluster.cc
   local_etcd.cc
+  ports.cc
   private_network.cc
-  revival.cc)
+  revival.cc
+  shared_files.cc)
 target_link_libraries(farlist_local
   PUBLIC farlist_node
   PRIVATE absl::cleanup absl::strings OpenSSL::SSL)

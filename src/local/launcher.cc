@@ -26,16 +26,42 @@ std::string last_line_of(const std::filesystem::path& log) {
 
 }  // namespace
 
-Answer<std::string> Launcher::start_etcd(const EtcdAddresses& addresses) const {
+// A durable cluster may come back where no namespaces are allowed, so it must not count on one.
+Answer<EtcdPeers> Launcher::choose_peers(bool has_private_network, Ports& ports) const {
+  if (const std::optional<EtcdPeers> peers = EtcdPeers::remembered_in(folder_.etcd_data())) {
+    if (has_private_network || !peers->are_in_the_clear()) return *peers;
+    return failure(
+        "the members of this etcd talk without TLS, and no network namespace is allowed here to "
+        "keep other users from them. Start the cluster where one is. Or move {} away, run this "
+        "again, and then `farlist recover`",
+        folder_.etcd_data().string());
+  }
+  if (!has_private_network || folder_.is_durable()) return EtcdPeers::in_the_folder();
+  return ports.draw(kEtcdMembers).map(EtcdPeers::at);
+}
+
+Answer<void> Launcher::start_etcd(std::vector<std::string> former) const {
   const Process resident = make_private_network().value_or(Process());
   const absl::Cleanup dismiss = [&] { std::ignore = kill_all({resident}); };
-  const EtcdPlan plan = plan_etcd(folder_.etcd_data(), addresses, resident.pid());
+  Ports ports;
+  std::vector<std::string> clients = std::move(former);
+  clients.resize(kEtcdMembers);
+  for (std::string& address : clients) {
+    FARLIST_TRY(
+        ports.keep_or_draw(address).map([&](std::string free) { address = std::move(free); }));
+  }
+  const Answer<EtcdPeers> peers = choose_peers(resident.pid() != 0, ports);
+  FARLIST_TRY(peers);
   FARLIST_TRY(trusted_folder(folder_.etcd_data(), IfMissing::kCreate));
+  tidy_up_after_etcd(folder_.etcd_data());
   if (resident.pid() == 0) FARLIST_TRY(make_etcd_certificate(folder_.etcd_data()));
+  const std::string url = local_etcd_url(clients);
+  const auto commands = etcd_commands(folder_.etcd_data(), clients, *peers, resident.pid());
+  // A later revival must find the members, even if this process does not live to see them serve.
+  FARLIST_TRY(write_synced_file(folder_.path() / Location::kStoreAddressFile, url));
   Starting members;
   for (size_t index = 0; index < kEtcdMembers; ++index) {
-    const Answer<Process> member =
-        folder_.launch(Role::kEtcd, index, plan.commands[index], lifetime_);
+    const Answer<Process> member = folder_.launch(Role::kEtcd, index, commands[index], lifetime_);
     FARLIST_TRY(member);
     members.emplace(index, *member);
   }
@@ -47,12 +73,11 @@ Answer<std::string> Launcher::start_etcd(const EtcdAddresses& addresses) const {
       return !std::filesystem::equivalent(program, "/proc/self/exe", error) && !error;
     });
   }));
-  const Answer<std::unique_ptr<Store>> store = open_etcd_store(plan.url, {.is_local = true});
+  const Answer<std::unique_ptr<Store>> store = open_etcd_store(url, {.is_local = true});
   FARLIST_TRY(store);
-  FARLIST_TRY(await(Role::kEtcd, members, [&](Starting& starting) {
+  return await(Role::kEtcd, members, [&](Starting& starting) {
     if ((*store)->get("any key")) starting.clear();
-  }));
-  return plan.url;
+  });
 }
 
 Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes,

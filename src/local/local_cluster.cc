@@ -1,14 +1,10 @@
 #include "local/local_cluster.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <random>
 
 #include "base/files.h"
 #include "base/log.h"
-#include "base/trust.h"
 #include "client/connect.h"
 #include "cluster/bootstrap.h"
 #include "cluster/stop_signals.h"
@@ -17,38 +13,15 @@
 #include "fabric/segment.h"
 #include "local/host_limits.h"
 #include "local/revival.h"
+#include "local/shared_files.h"
 #include "membership/fate.h"
 
 namespace farlist {
 namespace {
 
-constexpr size_t kShmNameDigits = 16;
 constexpr size_t kSecretDigits = 64;
 // How long `restart` waits for the old process, which was often killed only a moment before.
 constexpr Nanos kExitGrace = 2 * kSecond;
-constexpr Nanos kTimeToResume = 3 * kSecond;
-
-// Clusters of earlier versions have no record of their owner. One that is refused is another
-// user's.
-void remove_shared_memory(const Folder& folder, const std::string& shm_name) {
-  std::error_code error;
-  const std::string record = Folder::owner_path(shm_name);
-  // Not `read_own_file`, which refuses it once anybody has given it a second name.
-  struct stat file {};
-  const bool is_ours = lstat(record.c_str(), &file) == 0 && S_ISREG(file.st_mode) &&
-                       is_caller_or_system(file.st_uid);
-  const Answer<std::string> owner = is_ours ? read_file(record) : failure("it is refused");
-  if (std::filesystem::exists(record, error) && (!owner || owner != folder.identity())) {
-    log::caution(
-        fmt::format("{} is a copy of a cluster's folder, so /dev/shm/{}* is left to the original.",
-                    folder.path().string(), shm_name));
-    return;
-  }
-  fabric::remove_shm_segment(shm_name);
-  ControlBlock::remove(shm_name);
-  remove_embedded_store(embedded_store_path(shm_name));
-  unlink(record.c_str());
-}
 
 std::string random_digits(size_t count) {
   std::random_device entropy("/dev/urandom");
@@ -57,11 +30,10 @@ std::string random_digits(size_t count) {
   return digits;
 }
 
-// Changes nothing unless it can end every process. Otherwise some would run on, and with their
-// files gone nobody could find them.
-Answer<void> end_processes(const Folder& folder) {
-  const Answer<std::string> shm_name = folder.shm_name();
-  FARLIST_TRY(shm_name);
+// Fails unless this process can end them all. Otherwise some would run on, and with their files
+// gone nobody could find them.
+Answer<std::vector<Process>> processes_of(const Folder& folder) {
+  FARLIST_TRY(folder.shm_name());
   const Answer<std::vector<Member>> members = folder.all_members();
   FARLIST_TRY(members);
   std::vector<Process> processes;
@@ -72,14 +44,52 @@ Answer<void> end_processes(const Folder& folder) {
     }
     processes.push_back(member.process);
   }
-  FARLIST_TRY(kill_all(processes));
-  remove_shared_memory(folder, *shm_name);
+  return processes;
+}
+
+Answer<void> end_processes(const Folder& folder) {
+  FARLIST_TRY(processes_of(folder).and_then(kill_all));
+  tidy_up_after_etcd(folder.etcd_data());
+  const Answer<bool> were_its_own = remove_shared_files(folder);
+  FARLIST_TRY(were_its_own);
+  if (!*were_its_own) {
+    log::caution(
+        fmt::format("/dev/shm/{}* is left alone, since {} did not make it. Is that a copy?",
+                    folder.shared_name().value_or(""), folder.path().string()));
+  }
   return {};
 }
 
-Answer<void> tear_down(const Folder& folder) {
-  if (!folder.holds_cluster()) return {};
-  return end_processes(folder).map([&] { folder.clear(); });
+// A cluster that takes updates must not pass for dispensable, so its processes end first. A saved
+// one takes none, and could not be saved again once some had ended.
+Answer<void> tear_down(const Folder& folder, const std::filesystem::path& saved_to = {}) {
+  const Answer<Pending> pending = folder.pending();
+  FARLIST_TRY(pending);
+  if (!folder.holds_cluster()) return pending->is_dispensable() ? folder.clear() : Answer<void>();
+  const Pending removal{Pending::Step::kRemoval, saved_to};
+  if (!saved_to.empty()) {
+    FARLIST_TRY(processes_of(folder));
+    std::ignore = folder.set_pending(removal);
+  }
+  FARLIST_TRY(end_processes(folder));
+  // A full disk has no room for the note, and gets some only by the removal.
+  if (saved_to.empty() && !pending->is_dispensable()) std::ignore = folder.set_pending(removal);
+  return folder.clear();
+}
+
+bool has_lists_on_disk(const Folder& folder) {
+  return folder.is_durable() && !folder.pending().value_or(Pending()).is_dispensable();
+}
+
+// Asks under the lock, since a command that holds it may be founding or removing the cluster.
+Answer<bool> if_it_has_lists_on_disk(const Folder& folder,
+                                     const std::function<Answer<void>()>& work) {
+  bool has_lists = false;
+  FARLIST_TRY(folder.exclusively([&] {
+    has_lists = has_lists_on_disk(folder);
+    return has_lists ? work() : Answer<void>();
+  }));
+  return has_lists;
 }
 
 Answer<void> check_dead(const Folder& folder) {
@@ -94,10 +104,54 @@ Answer<void> check_dead(const Folder& folder) {
   return {};
 }
 
-// Clears away a cluster of which no process is left, as after a reboot, unless its lists are.
-Answer<void> clear_dead_cluster(const Folder& folder) {
-  FARLIST_TRY(check_dead(folder));
-  if (!holds_durable_cluster(folder)) return tear_down(folder);
+// Lets clients in, if the folder says that the cluster has all its first lists.
+Answer<void> finish_opening(const Folder& folder) {
+  const Answer<Pending> pending = folder.pending();
+  FARLIST_TRY(pending);
+  if (pending->is_dispensable()) return {};
+  const auto directory = open_directory(folder.path());
+  FARLIST_TRY(directory);
+  const Answer<ClusterSettings> settings = (*directory)->required_settings();
+  FARLIST_TRY(settings);
+  const bool is_due = pending->step == Pending::Step::kOpening;
+  const Phase::Kind kind = settings->phase.kind;
+  if (kind == Phase::kMaybeRestored || (is_due && kind == Phase::kRestoring)) {
+    FARLIST_TRY((*directory)->end_phase(settings->phase));
+  }
+  return is_due ? folder.set_pending({}) : Answer<void>();
+}
+
+// etcd and the nodes sync their own files, but not all the names on the way to them.
+Answer<void> let_clients_in(const Folder& folder) {
+  FARLIST_TRY(folder.shm_name());
+  if (folder.is_durable()) {
+    for (const auto& inner : {folder.etcd_data(), folder.processes()})
+      FARLIST_TRY(sync_names_in(inner));
+    for (size_t i = 0; i < kEtcdMembers; ++i)
+      FARLIST_TRY(sync_names_in(data_of_member(folder.etcd_data(), i)));
+  }
+  FARLIST_TRY(folder.set_pending({Pending::Step::kOpening}));
+  return finish_opening(folder);
+}
+
+// After a failed start. If clients may have been let in, lists on disk stay.
+Answer<void> abandon(const Folder& folder) {
+  return has_lists_on_disk(folder) ? Answer<void>() : tear_down(folder);
+}
+
+// Clears away what is dispensable, and a cluster that has died with its lists, as in a reboot.
+Answer<void> make_room(const Folder& folder) {
+  const Answer<Pending> pending = folder.pending();
+  FARLIST_TRY(pending);
+  if (folder.has_founder()) {
+    return failure("another command is starting a cluster in {}", folder.path().string());
+  }
+  if (pending->is_dispensable()) return tear_down(folder);
+  if (const Answer<void> dead = check_dead(folder); !dead) {
+    std::ignore = finish_opening(folder);
+    return dead;
+  }
+  if (!folder.is_durable()) return tear_down(folder);
   return failure(
       "{0} has the lists of a durable cluster. `farlist up --durable` without --restore starts it "
       "again, and `farlist down --cluster {0} --give-up-data` discards them",
@@ -105,43 +159,40 @@ Answer<void> clear_dead_cluster(const Folder& folder) {
 }
 
 Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
-                              const std::string& shm_name, const EtcdAddresses& etcd) {
+                              const std::string& shm_name) {
   const std::string file = embedded_store_path(shm_name);
   const bool on_shm = spec.transport == TransportKind::kShm;  // See directory/host_copy.h.
   if (on_shm || spec.directory == DirectoryKind::kEmbedded) FARLIST_TRY(create_marked_store(file));
-  Answer<std::string> address = file;
   if (spec.directory == DirectoryKind::kEtcd) {
-    address = Launcher(folder, spec.lifetime).start_etcd(etcd);
-    FARLIST_TRY(address);
+    FARLIST_TRY(Launcher(folder, spec.lifetime).start_etcd());
+  } else {
+    FARLIST_TRY(write_private_file(folder.path() / Location::kStoreAddressFile, file));
   }
-  FARLIST_TRY(write_private_file(folder.path() / Location::kStoreAddressFile, *address));
   const auto directory = open_directory(folder.path());
   FARLIST_TRY(directory);
   FARLIST_TRY(propose_settings(**directory, settings_for(spec, shm_name)));
   return {};
 }
 
-Answer<void> bring_up(Folder& folder, const ClusterSpec& spec) {
-  const std::string shm_name = "farlist-" + random_digits(kShmNameDigits);
-  FARLIST_TRY(folder.initialize(shm_name));
-  FARLIST_TRY(folder.make_shared_files());
-  FARLIST_TRY(write_private_file(folder.secret_file(), random_digits(kSecretDigits) + '\n'));
-  if (spec.transport == TransportKind::kShm) FARLIST_TRY(fabric::create_shm_segment(shm_name));
-  // A durable node must find its port free whenever it comes back.
-  const size_t for_etcd = spec.directory == DirectoryKind::kEtcd ? 2 * Launcher::kEtcdMembers : 0;
-  const auto addresses = free_addresses(for_etcd + (spec.is_durable ? spec.nodes : 0));
-  FARLIST_TRY(addresses);
-  const EtcdAddresses etcd(addresses->data(), addresses->data() + for_etcd);
-  FARLIST_TRY(set_up_directory(folder, spec, shm_name, etcd));
-  if (spec.is_durable) FARLIST_TRY(trusted_folder(folder.durable_data(), IfMissing::kCreate));
+// Founds the cluster in the spec's phase.
+Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
+  const Answer<std::string> shm_name = folder.shm_name();
+  FARLIST_TRY(shm_name);
+  FARLIST_TRY(make_shared_files(folder));
+  FARLIST_TRY(write_synced_file(folder.secret_file(), random_digits(kSecretDigits) + '\n'));
+  if (spec.transport == TransportKind::kShm) FARLIST_TRY(fabric::create_shm_segment(*shm_name));
+  FARLIST_TRY(set_up_directory(folder, spec, *shm_name));
 
+  // A durable node must find its port free whenever it comes back.
+  const auto addresses = Ports::at_an_own_host().draw(spec.is_durable ? spec.nodes : 0);
+  FARLIST_TRY(addresses);
   std::vector<NodeOptions> nodes;
   for (NodeId id = 0; id < spec.nodes; ++id) {
     nodes.push_back({.machine = fmt::format("m{}", id % spec.machine_count()),
                      .id = id,
                      .memory_mib = spec.node_memory_mib()});
     if (!spec.is_durable) continue;
-    nodes.back().listen = (*addresses)[for_etcd + id];
+    nodes.back().listen = (*addresses)[id];
     nodes.back().data_dir = folder.data_of_node(id);
   }
   const Launcher launcher(folder, spec.lifetime);
@@ -149,7 +200,7 @@ Answer<void> bring_up(Folder& folder, const ClusterSpec& spec) {
   FARLIST_TRY(bootstrap_cluster(folder.path(), folder.secret_file()));
   for (size_t index = 0; index < spec.janitors; ++index) FARLIST_TRY(launcher.start_janitor(index));
   if (StopSignals::pending()) return failure("interrupted");
-  return spec.is_durable ? write_revival_plan(folder, spec.janitors, etcd) : Answer<void>();
+  return {};
 }
 
 Answer<void> check_ended(const Folder& folder, Role role, size_t index, std::string_view kind) {
@@ -168,7 +219,8 @@ Answer<void> start_successor(const Folder& folder, ChildLifetime lifetime, NodeO
   FARLIST_TRY(nodes);
   const auto is_down = [&](const auto& one) { return one.first != node.id && !one.second.is_up(); };
   std::optional<Nanos> patience;
-  if (!node.data_dir.empty() && std::ranges::any_of(*nodes, is_down)) patience = kTimeToResume;
+  if (!node.data_dir.empty() && std::ranges::any_of(*nodes, is_down))
+    patience = Launcher::kTimeToResume;
   // Its old port is best, as firewalls and people may know it. But the port may be taken.
   const Launcher launcher(folder, lifetime);
   Answer<void> started = launcher.start_nodes({&node, 1}, patience);
@@ -187,32 +239,43 @@ std::vector<Member> members_of(const std::map<size_t, Member>& by_index) {
 
 }  // namespace
 
-Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
-                                         const ClusterSpec& spec) {
+Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path, ClusterSpec spec,
+                                         const Filler& fill) {
   FARLIST_TRY(validate(spec));
   FARLIST_TRY(check_host(spec));
+  if (spec.phase == Phase()) spec.phase = {Phase::kRestoring, fabric::draw_id()};
   const Answer<Folder> opened = Folder::open(path, IfMissing::kCreate);
   FARLIST_TRY(opened);
   Answer<Folder> folder = opened;
+  Answer<Descriptor> founder;
   FARLIST_TRY(opened->exclusively([&]() -> Answer<void> {
     folder = Folder::open(opened->path());  // With whatever the lock's last holder has left in it.
-    FARLIST_TRY(folder.and_then(clear_dead_cluster));
+    FARLIST_TRY(folder.and_then(make_room));
     const StopSignals deferred_until_cleaned_up;
-    return bring_up(*folder, spec).or_else([&](const std::string&) {
-      std::ignore = tear_down(*folder);
-    });
+    founder = folder->initialize(spec.is_durable);
+    return founder.and_then([&](const Descriptor&) { return bring_up(*folder, spec); })
+        .and_then([&] { return fill ? Answer<void>() : let_clients_in(*folder); })
+        .or_else([&](const std::string&) { std::ignore = abandon(*folder); });
   }));
+  if (!fill) return in_folder(*folder, spec.lifetime);
+
+  // That may take long, so `down` is not kept waiting for it.
+  if (const Answer<void> filled = fill(folder->path()); !filled) {
+    FARLIST_TRY(stop(*folder));
+    return failure("the cluster is stopped again, since it did not take the lists: {}",
+                   filled.error());
+  }
+  FARLIST_TRY(folder->exclusively([&] { return let_clients_in(*folder); }));
   return in_folder(*folder, spec.lifetime);
 }
 
 Answer<bool> LocalCluster::revive(const std::filesystem::path& path, Revival what) {
   const Answer<Folder> folder = Folder::open(path);
-  if (!folder || !holds_durable_cluster(*folder)) return false;
-  FARLIST_TRY(folder->exclusively([&] {
-    if (what == Revival::kDirectory) return revive_directory(*folder, ChildLifetime::kDetached);
-    return revive_cluster(*folder, ChildLifetime::kDetached);
-  }));
-  return true;
+  if (!folder || !folder->is_durable()) return false;
+  return if_it_has_lists_on_disk(*folder, [&] {
+    if (what == Revival::kDirectory) return revive_directory(*folder);
+    return revive_cluster(*folder).and_then([&] { return finish_opening(*folder); });
+  });
 }
 
 Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, ChildLifetime lifetime) {
@@ -225,25 +288,31 @@ Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, Child
 }
 
 Answer<LocalCluster> LocalCluster::in_folder(const Folder& folder, ChildLifetime lifetime) {
-  Answer<ControlBlock> control = folder.shm_name().and_then(ControlBlock::open);
+  Answer<ControlBlock> control = folder.control_block();
   FARLIST_TRY(control);
   return LocalCluster(folder, std::make_shared<ControlBlock>(std::move(*control)), lifetime);
 }
 
 Answer<bool> LocalCluster::stop_if_durable(const Folder& folder) {
-  if (!holds_durable_cluster(folder)) return false;
-  return folder.exclusively([&] { return end_processes(folder); }).map([] { return true; });
+  if (!folder.is_durable()) return false;
+  return if_it_has_lists_on_disk(folder, [&] { return end_processes(folder); });
+}
+
+Answer<void> LocalCluster::open_after_recovery(const std::filesystem::path& path) {
+  const Answer<Folder> folder = Folder::open(path);
+  if (!folder) return {};
+  return folder->exclusively([&] { return finish_opening(*folder); });
 }
 
 Answer<void> LocalCluster::check_not_stopped(const std::filesystem::path& path) {
   const Answer<Folder> folder = Folder::open(path);
-  if (!folder || !holds_durable_cluster(*folder) || !check_dead(*folder)) return {};
+  if (!folder || !has_lists_on_disk(*folder) || !check_dead(*folder)) return {};
   return failure("the durable cluster in {} is stopped; `farlist up --durable` starts it again",
                  path.string());
 }
 
-Answer<void> LocalCluster::stop(const Folder& folder) {
-  return folder.exclusively([&] { return tear_down(folder); });
+Answer<void> LocalCluster::stop(const Folder& folder, const std::filesystem::path& saved_to) {
+  return folder.exclusively([&] { return tear_down(folder, saved_to); });
 }
 
 // The pids come from the folder. Those in the directory may belong to another pid namespace.

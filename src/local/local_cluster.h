@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -29,9 +30,13 @@ struct NodeCounters {
 // object stops nothing.
 class LocalCluster {
  public:
+  // Puts the first lists into the cluster at that address, before any other client is let in.
+  using Filler = std::function<Answer<void>(const std::string&)>;
   // Returns once the cluster serves. Checks the spec and the host's limits first, and leaves no
-  // process or shared memory behind if it fails. This process must be the farlist program.
-  static Answer<LocalCluster> start(const std::filesystem::path& path, const ClusterSpec& spec);
+  // process or shared memory behind if it fails. It clears away what a command that was cut short
+  // has left (Q10). This process must be the farlist program.
+  static Answer<LocalCluster> start(const std::filesystem::path& path, ClusterSpec spec,
+                                    const Filler& fill = {});
   static Answer<LocalCluster> open(const std::filesystem::path& path,
                                    ChildLifetime lifetime = ChildLifetime::kDetached);
 
@@ -39,13 +44,18 @@ class LocalCluster {
   enum class Revival : uint8_t { kDirectory, kAll };
   static Answer<bool> revive(const std::filesystem::path& path, Revival what);
 
+  // Unlike the nodes, a folder knows whether its cluster's first lists were all put in. Does
+  // nothing for a URL.
+  static Answer<void> open_after_recovery(const std::filesystem::path& path);
+
   // Fails, and says what to do, if the folder has one of which no process is left.
   static Answer<void> check_not_stopped(const std::filesystem::path& path);
 
   // Ends every process and frees the shared memory. Only the logs stay. Works whatever state the
   // cluster is in, unless some of its processes are hidden from this one.
   // Fails, and changes nothing, if a later cluster has the folder.
-  static Answer<void> stop(const Folder& folder);
+  // `saved_to` is the final dump, which the folder names until it is empty.
+  static Answer<void> stop(const Folder& folder, const std::filesystem::path& saved_to = {});
   Answer<void> stop() const { return stop(folder_); }
   // The same, but all that `revive` needs stays. Gives false, and does nothing, for any other.
   static Answer<bool> stop_if_durable(const Folder& folder);

@@ -1,15 +1,7 @@
 #include "local/local_etcd.h"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-#include <unistd.h>
-
-#include <random>
-#include <set>
-#include <span>
-
+#include "base/files.h"
 #include "base/host_port.h"
-#include "base/socket_owner.h"
 #include "directory/etcd_store.h"
 #include "local/etcd_gate.h"
 #include "local/etcd_tls.h"
@@ -17,58 +9,81 @@
 namespace farlist {
 namespace {
 
-// Below the range from which the kernel deals ports to outgoing connections, one of which could
-// otherwise take a port before its member has started.
-constexpr uint16_t kLeastPort = 10'000;
-constexpr uint16_t kGreatestPort = 32'000;
-constexpr size_t kDraws = 1000;
-
-bool is_free(uint16_t port) {
-  const sockaddr_in address = loopback_address(port);
-  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  close(probe);
-  return bound;
+// A member's database has each member as JSON: {"id":7,"peerURLs":["URL"],"name":"e0",...
+std::vector<std::string> peer_urls_in(std::string_view database) {
+  std::vector<std::string> urls;
+  for (size_t i = 0; i < kEtcdMembers; ++i) {
+    const size_t end = database.find(fmt::format(R"("],"name":"e{}")", i));
+    if (end == std::string_view::npos) break;
+    const std::string_view before = database.substr(0, end);
+    urls.emplace_back(before.substr(before.rfind('"') + 1));
+  }
+  return urls;
 }
 
 }  // namespace
 
-Answer<std::vector<std::string>> free_addresses(size_t count) {
-  std::random_device entropy;
-  std::uniform_int_distribution<uint16_t> ports(kLeastPort, kGreatestPort);
-  std::set<std::string> addresses;
-  for (size_t draw = 0; draw < kDraws + 2 * count; ++draw) {
-    if (addresses.size() == count) return std::vector(addresses.begin(), addresses.end());
-    if (const uint16_t port = ports(entropy); is_free(port)) {
-      addresses.insert(fmt::format("127.0.0.1:{}", port));
-    }
+std::filesystem::path data_of_member(const std::filesystem::path& folder, size_t index) {
+  return folder / fmt::format("e{}", index);
+}
+
+EtcdPeers EtcdPeers::at(const std::vector<std::string>& addresses) {
+  EtcdPeers peers;
+  for (const std::string& address : addresses) peers.urls.push_back("http://" + address);
+  return peers;
+}
+
+// Such a socket is the file HOST:PORT in the working folder.
+EtcdPeers EtcdPeers::in_the_folder() {
+  EtcdPeers peers;
+  for (size_t i = 1; i <= kEtcdMembers; ++i) {
+    peers.urls.push_back(fmt::format("unixs://127.0.0.1:{}", i));
   }
-  return failure("found no free ports on the loopback address");
+  return peers;
+}
+
+std::optional<EtcdPeers> EtcdPeers::remembered_in(const std::filesystem::path& folder) {
+  for (size_t i = 0; i < kEtcdMembers; ++i) {
+    const Answer<std::string> database = read_file(data_of_member(folder, i) / "member/snap/db");
+    if (!database) continue;
+    EtcdPeers peers{peer_urls_in(*database)};
+    if (peers.urls.size() == kEtcdMembers) return peers;
+  }
+  return std::nullopt;
+}
+
+void tidy_up_after_etcd(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
+    if (file.is_socket(ignored)) remove(file.path(), ignored);
+    remove_all(file.path() / "fixtures", ignored);
+  }
+}
+
+std::string local_etcd_url(const std::vector<std::string>& clients) {
+  return fmt::format("etcd://{}/{}", fmt::join(clients, ","), kLocalName);
 }
 
 // etcd's JSON gateway dials the member's own address for clients, and some releases cannot dial a
-// Unix socket. So only the peers use those. Such a socket is the file HOST:PORT in the working
-// folder.
-EtcdPlan plan_etcd(const std::filesystem::path& folder, const EtcdAddresses& addresses,
-                   std::optional<pid_t> resident) {
+// Unix socket. So only the peers use those.
+std::vector<std::vector<std::string>> etcd_commands(const std::filesystem::path& folder,
+                                                    const std::vector<std::string>& clients,
+                                                    const EtcdPeers& peers,
+                                                    std::optional<pid_t> resident) {
   const bool has_tls = resident == 0;
-  const std::string peers_scheme = has_tls ? "unix://" : "http://";
-  const size_t members = addresses.size() / 2;
-  const auto clients = std::span(addresses).first(members);
-  const auto peers = std::span(addresses).last(members);
-
   std::vector<std::string> initial_cluster;
-  for (size_t i = 0; i < members; ++i)
-    initial_cluster.push_back(fmt::format("e{}={}{}", i, peers_scheme, peers[i]));
+  initial_cluster.reserve(kEtcdMembers);
+  for (size_t i = 0; i < kEtcdMembers; ++i)
+    initial_cluster.push_back(fmt::format("e{}={}", i, peers.urls[i]));
 
-  EtcdPlan plan{.url = fmt::format("etcd://{}/{}", fmt::join(clients, ","), kLocalName)};
-  for (size_t i = 0; i < members; ++i) {
-    std::vector<std::string>& words = plan.commands.emplace_back();
+  std::vector<std::vector<std::string>> commands;
+  for (size_t i = 0; i < kEtcdMembers; ++i) {
+    std::vector<std::string>& words = commands.emplace_back();
     const auto add = [&](const std::vector<std::string>& more) {
       words.insert(words.end(), more.begin(), more.end());
     };
     const uint16_t port = HostPort::parse(clients[i]).value_or(HostPort()).port;
-    if (has_tls) add({"env", "--chdir", folder.string()});
+    if (!peers.are_in_the_clear()) add({"env", "--chdir", folder.string()});
     if (resident) {
       add(gate_command({port, *resident}));
       add({"--"});
@@ -76,22 +91,23 @@ EtcdPlan plan_etcd(const std::filesystem::path& folder, const EtcdAddresses& add
     add({
         "etcd",
         fmt::format("--name=e{}", i),
-        fmt::format("--data-dir={}/e{}", folder.string(), i),
+        "--data-dir=" + data_of_member(folder, i).string(),
         has_tls ? fmt::format("--listen-client-urls=https://{}:{}", kHostBehindGate, port)
                 : "--listen-client-urls=http://" + clients[i],
         "--advertise-client-urls=http://" + clients[i],
-        "--listen-peer-urls=" + peers_scheme + peers[i],
-        "--initial-advertise-peer-urls=" + peers_scheme + peers[i],
+        "--listen-peer-urls=" + peers.urls[i],
+        "--initial-advertise-peer-urls=" + peers.urls[i],
         fmt::format("--initial-cluster={}", fmt::join(initial_cluster, ",")),
         "--auto-compaction-retention=1",  // Hours. Nothing reads old revisions.
         "--logger=zap",
         "--log-level=warn",
     });
+    if (peers.use_tls()) add({"--peer-auto-tls"});
     if (!has_tls) continue;
     add({"--client-cert-auth", fmt::format("--trusted-ca-file={}", kEtcdCertificate),
          fmt::format("--cert-file={}", kEtcdCertificate), fmt::format("--key-file={}", kEtcdKey)});
   }
-  return plan;
+  return commands;
 }
 
 }  // namespace farlist

@@ -1,38 +1,151 @@
 #include "local/revival.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 
-#include <absl/strings/str_split.h>
-
-#include "base/decimal.h"
-#include "base/files.h"
 #include "base/wait_until.h"
 #include "client/connect.h"
 #include "directory/location.h"
+#include "disk/data_folder.h"
+#include "disk/reader.h"
 #include "inspect/observer.h"
+#include "local/ports.h"
+#include "local/shared_files.h"
 
 namespace farlist {
 namespace {
 
-constexpr std::string_view kPlanFormat = "1";
+constexpr uint64_t kMib = 1 << 20;
+// A gate ends just after its member, and a killed process closes its sockets last.
+constexpr Nanos kTimeToLetGo = 5 * kSecond;
 
-std::filesystem::path plan_file(const Folder& folder) { return folder.durable_data() / "plan"; }
+uint32_t mib_of(uint64_t regions, uint64_t region_bytes) {
+  return static_cast<uint32_t>((regions * region_bytes + kMib - 1) / kMib);
+}
 
-Answer<void> sync_path(const std::filesystem::path& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file || fsync(file.get()) != 0) return system_failure("cannot sync {}", path.string());
+// What the nodes' logs say of them, for which it takes no etcd.
+Answer<std::vector<NodeOptions>> nodes_on_disk(const Folder& folder) {
+  const Answer<std::map<size_t, Member>> members = folder.members(Role::kNode);
+  FARLIST_TRY(members);
+  std::vector<NodeOptions> nodes;
+  for (const auto& [id, member] : *members) {
+    const auto anchor = disk::open_to_read(folder.data_of_node(id) / disk::kLogName)
+                            .and_then([](const auto& log) { return disk::read_anchor(*log); })
+                            .value_or(std::nullopt);
+    if (!anchor) continue;
+    nodes.push_back({.machine = anchor->label.machine.string(),
+                     .id = id,
+                     .memory_mib = mib_of(anchor->shape.regions, anchor->shape.region_bytes),
+                     .listen = anchor->label.endpoint.string(),
+                     .data_dir = folder.data_of_node(id)});
+  }
+  return nodes;
+}
+
+Answer<std::vector<NodeOptions>> those_that_have_ended(const Folder& folder,
+                                                       const std::vector<NodeOptions>& nodes) {
+  std::vector<NodeOptions> ended;
+  for (const NodeOptions& node : nodes) {
+    const Answer<Member> member = folder.member(Role::kNode, *node.id);
+    FARLIST_TRY(member);
+    if (member->ended()) ended.push_back(node);
+  }
+  return ended;
+}
+
+bool is_ours(const std::string& address) { return listener_at(address) == geteuid(); }
+
+Answer<std::optional<ClusterSettings>> settings_in_etcd(const Folder& folder) {
+  return open_directory(folder.path()).and_then([](const auto& directory) {
+    return directory->settings();
+  });
+}
+
+// A copy has the original's secret, so its processes would be let in there.
+Answer<void> check_no_original_runs(const Folder& folder, const std::vector<std::string>& etcd) {
+  const auto nodes = nodes_on_disk(folder).and_then(
+      [&](const auto& all) { return those_that_have_ended(folder, all); });
+  FARLIST_TRY(nodes);
+  const auto a_node_runs = [&] {
+    return std::ranges::any_of(*nodes, is_ours, &NodeOptions::listen);
+  };
+  const auto an_etcd_runs = [&] { return std::ranges::any_of(etcd, is_ours); };
+  if (wait_until(kTimeToLetGo, [&] { return !a_node_runs() && !an_etcd_runs(); })) return {};
+  if (!a_node_runs()) {  // Another cluster may have drawn the same port for its etcd.
+    const auto theirs = settings_in_etcd(folder).value_or(std::nullopt);
+    if (!theirs || theirs->shm_name != folder.shm_name()) return {};
+  }
+  return failure(
+      "other processes answer at the ports of {}. Is that a copy of a running cluster's folder?",
+      folder.path().string());
+}
+
+// The members share a network, which goes with the last of them. So they start only together.
+Answer<void> restart_etcd(const Folder& folder) {
+  FARLIST_TRY(folder.members(Role::kEtcd).and_then([](const auto& members) {
+    std::vector<Process> processes;
+    processes.reserve(members.size());
+    for (const auto& [index, member] : members) processes.push_back(member.process);
+    return kill_all(processes);
+  }));
+  const Answer<Location> location = Location::resolve(folder.path());
+  FARLIST_TRY(location);
+  const std::vector<std::string> addresses = location->etcd_members();
+  FARLIST_TRY(check_no_original_runs(folder, addresses));
+  const Answer<std::vector<Member>> members = folder.all_members();
+  FARLIST_TRY(members);
+  if (std::ranges::all_of(*members, &Member::ended)) FARLIST_TRY(renew_shared_files(folder));
+  return Launcher(folder, ChildLifetime::kDetached).start_etcd(addresses);
+}
+
+// One that this process cannot see, it cannot restart either. So then all count as running.
+Answer<size_t> count_etcd_members(const Folder& folder) {
+  return folder.members(Role::kEtcd).map([](const std::map<size_t, Member>& members) {
+    size_t running = 0;
+    for (const auto& [index, member] : members) {
+      if (member.state == Member::State::kHidden) return kEtcdMembers;
+      running += static_cast<size_t>(!member.ended());
+    }
+    return running;
+  });
+}
+
+Answer<void> revive_janitors(const Folder& folder) {
+  const Answer<std::map<size_t, Member>> janitors = folder.members(Role::kJanitor);
+  FARLIST_TRY(janitors);
+  const Launcher launcher(folder, ChildLifetime::kDetached);
+  for (const auto& [index, janitor] : *janitors) {
+    if (janitor.ended()) FARLIST_TRY(launcher.start_janitor(index));
+  }
   return {};
 }
 
+// Those that are not retired.
+Answer<std::vector<NodeOptions>> nodes_in_etcd(const Folder& folder) {
+  const auto directory = open_directory(folder.path());
+  FARLIST_TRY(directory);
+  const Answer<ClusterSettings> settings = compatible_settings(**directory);
+  FARLIST_TRY(settings);
+  const Answer<std::vector<NodeInfo>> known = (*directory)->nodes();
+  FARLIST_TRY(known);
+  std::vector<NodeOptions> nodes;
+  for (const NodeInfo& node : *known) {
+    if (!node.ended) nodes.push_back(options_of(folder, node, *settings));
+  }
+  return nodes;
+}
+
+// A node that has been paused is not waited for.
 Answer<void> await_service(const Folder& folder, std::span<const NodeOptions> nodes) {
   Answer<Observer> observer = failure("nobody has looked");
-  const auto serves = [&](const NodeOptions& node) { return observer->answers(*node.id); };
+  const auto is_settled = [&](const NodeOptions& node) {
+    const Answer<Member> member = folder.member(Role::kNode, *node.id);
+    return observer->answers(*node.id) || (member && !member->ended() && !member->is_up());
+  };
   const auto all_serve = [&] {
     if (!observer) observer = Observer::connect(folder.path(), folder.secret_file());
-    return observer && observer->refresh() && std::ranges::all_of(nodes, serves);
+    return observer && observer->refresh() && std::ranges::all_of(nodes, is_settled);
   };
   if (wait_until(60 * kSecond, all_serve, 100 * kMillisecond)) return {};
   return failure("the nodes have started, but do not all serve; see `farlist status`");
@@ -40,80 +153,46 @@ Answer<void> await_service(const Folder& folder, std::span<const NodeOptions> no
 
 }  // namespace
 
-bool holds_durable_cluster(const Folder& folder) {
-  std::error_code error;
-  return folder.holds_cluster() && (exists(plan_file(folder), error) || error);
-}
-
-Answer<void> write_revival_plan(const Folder& folder, size_t janitors, const EtcdAddresses& etcd) {
-  for (const auto& path :
-       {folder.path() / Location::kShmNameFile, folder.path() / Location::kStoreAddressFile,
-        folder.secret_file(), folder.etcd_data(), folder.path()}) {
-    FARLIST_TRY(sync_path(path));
-  }
-  const std::string plan = fmt::format("{}\t{}\t{}", kPlanFormat, janitors, fmt::join(etcd, "\t"));
-  return WatchedPath(plan_file(folder)).replace([&](int file) {
-    return write_all(file, plan, plan_file(folder));
-  });
-}
-
 NodeOptions options_of(const Folder& folder, const NodeInfo& node,
                        const ClusterSettings& settings) {
-  constexpr uint64_t kMib = 1 << 20;
-  const uint64_t bytes = uint64_t{node.regions} * settings.region_bytes;
   NodeOptions options{.machine = node.machine,
                       .id = node.id,
-                      .memory_mib = static_cast<uint32_t>((bytes + kMib - 1) / kMib)};
+                      .memory_mib = mib_of(node.regions, settings.region_bytes)};
   if (settings.transport == TransportKind::kTcp) options.listen = node.endpoint;
   if (node.is_durable) options.data_dir = folder.data_of_node(node.id);
   return options;
 }
 
-Answer<void> revive_directory(const Folder& folder, ChildLifetime lifetime) {
-  const Answer<std::map<size_t, Member>> members = folder.members(Role::kEtcd);
-  FARLIST_TRY(members);
-  if (!std::ranges::all_of(*members, [](const auto& one) { return one.second.ended(); })) return {};
-  const Answer<std::string> plan = read_own_file(plan_file(folder));
-  FARLIST_TRY(plan);
-  const std::vector<std::string> fields = absl::StrSplit(*plan, '\t');
-  uint16_t janitors = 0;
-  if (fields.size() != 2 + 2 * Launcher::kEtcdMembers || fields[0] != kPlanFormat ||
-      !parse_decimal(fields[1], janitors)) {
-    return failure("{} is damaged, or of a later release", plan_file(folder).string());
-  }
-  if (open_directory(folder.path()).and_then([](auto held) { return held->settings(); })) {
-    return failure(
-        "another etcd answers at the ports of {}. Is that a copy of a running cluster's folder?",
-        folder.path().string());
-  }
-  FARLIST_TRY(folder.make_shared_files());
-
-  const Launcher launcher(folder, lifetime);
-  FARLIST_TRY(launcher.start_etcd({fields.begin() + 2, fields.end()}));
-  for (size_t index = 0; index < janitors; ++index) {
-    const Answer<Member> janitor = folder.member(Role::kJanitor, index);
-    FARLIST_TRY(janitor);
-    if (janitor->ended()) FARLIST_TRY(launcher.start_janitor(index));
-  }
-  return {};
+Answer<void> revive_directory(const Folder& folder) {
+  const Answer<size_t> running = count_etcd_members(folder);
+  FARLIST_TRY(running);
+  if (*running > kEtcdMembers / 2) return {};
+  FARLIST_TRY(restart_etcd(folder));
+  return revive_janitors(folder);
 }
 
-Answer<void> revive_cluster(const Folder& folder, ChildLifetime lifetime) {
-  FARLIST_TRY(revive_directory(folder, lifetime));
-  const auto directory = open_directory(folder.path());
-  FARLIST_TRY(directory);
-  const Answer<ClusterSettings> settings = compatible_settings(**directory);
-  const Answer<std::vector<NodeInfo>> known = (*directory)->nodes();
+Answer<void> revive_cluster(const Folder& folder) {
+  const Answer<size_t> running = count_etcd_members(folder);
+  FARLIST_TRY(running);
+  if (*running < kEtcdMembers || !settings_in_etcd(folder)) FARLIST_TRY(restart_etcd(folder));
+  FARLIST_TRY(revive_janitors(folder));
+
+  const auto settings = settings_in_etcd(folder);
   FARLIST_TRY(settings);
-  FARLIST_TRY(known);
-  std::vector<NodeOptions> nodes;
-  for (const NodeInfo& node : *known) {
-    const Answer<Member> member = folder.member(Role::kNode, node.id);
-    FARLIST_TRY(member);
-    if (member->ended() && !node.ended) nodes.push_back(options_of(folder, node, *settings));
+  const auto nodes = *settings ? nodes_in_etcd(folder) : nodes_on_disk(folder);
+  FARLIST_TRY(nodes);
+  const auto ended = those_that_have_ended(folder, *nodes);
+  FARLIST_TRY(ended);
+  const Launcher launcher(folder, ChildLifetime::kDetached);
+  if (*settings) {
+    FARLIST_TRY(launcher.start_nodes(*ended));
+    return await_service(folder, *nodes);
   }
-  FARLIST_TRY(Launcher(folder, lifetime).start_nodes(nodes));
-  return await_service(folder, nodes);
+  FARLIST_TRY(launcher.start_nodes(*ended, Launcher::kTimeToResume));
+  return failure(
+      "etcd has lost the cluster's records. {} nodes have their logs and are running, so `farlist "
+      "recover --cluster {}` brings the lists back",
+      nodes->size(), folder.path().string());
 }
 
 }  // namespace farlist

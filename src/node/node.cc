@@ -203,7 +203,8 @@ Answer<std::unique_ptr<Node>> Node::make(const Errand& errand) {
   const auto& [options, location, tcp, directory, settings, storage] = errand;
   Answer<fabric::NodeMemory> memory = make_memory(options, settings.region_bytes);
   Answer<ControlBlock> control =
-      location.folder().empty() ? ControlBlock::unshared() : ControlBlock::open(settings.shm_name);
+      location.folder().empty() ? ControlBlock::unshared()
+                                : Folder::open(location.folder()).and_then(&Folder::control_block);
   FARLIST_TRY(memory);
   FARLIST_TRY(control);
   if (storage) {

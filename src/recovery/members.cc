@@ -8,6 +8,14 @@
 namespace farlist::recovery {
 namespace {
 
+// A cluster that is being restored may be removed unasked, and this one may have been trading.
+std::string with_a_restore_in_doubt(const Record& record) {
+  Answer<ClusterSettings> settings = records::decode_settings(record);
+  if (!settings || settings->phase.kind != Phase::kRestoring) return record.value;
+  settings->phase.kind = Phase::kMaybeRestored;
+  return records::encode(*settings);
+}
+
 constexpr size_t kLedgersAtOnce = 16;
 constexpr Nanos kTimeToAnswer = 2 * kSecond;
 constexpr int kMostAttempts = 8;
@@ -310,7 +318,7 @@ Answer<void> Members::restore() {
     if (lease->incarnation != 0) add(LeaseRecord::key(node.id), lease->encode());
   }
   const Record settings = record_in(report_.latest, std::string(records::kSettingsKey));
-  add(settings.key, settings.value);
+  add(settings.key, with_a_restore_in_doubt(settings));
   FARLIST_TRY(draft_.put(wanted));
   return draft_.begin_generation(*generation);
 }

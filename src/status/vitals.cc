@@ -36,8 +36,7 @@ Answer<ClusterStatus> read_with_janitors(const std::string& cluster, const std::
   if (const Answer<LocalCluster> local = LocalCluster::open(cluster)) {
     const Answer<std::vector<Member>> members = local->janitors();
     FARLIST_TRY(members);
-    const Answer<ControlBlock> control =
-        Folder::open(cluster).and_then(&Folder::shm_name).and_then(ControlBlock::open);
+    const Answer<ControlBlock> control = Folder::open(cluster).and_then(&Folder::control_block);
     for (uint32_t id = 0; const Member& member : *members) {
       const bool hangs = control && control->of_janitor(id).hangs();
       status->janitors.push_back(

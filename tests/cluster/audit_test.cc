@@ -105,7 +105,7 @@ class AuditTest : public testing::Test {
   std::set<std::string> flaws_before_;
 
  private:
-  std::string shm_name() const { return std::filesystem::path(folder_).filename(); }
+  std::string shm_name() const { return Folder::open(folder_).and_then(&Folder::shm_name).value(); }
   Route route_of(Pointer slot) const { return engine_->memory().homes().route(slot.home()); }
 
   void start_cluster() {
@@ -114,8 +114,8 @@ class AuditTest : public testing::Test {
     ASSERT_NE(mkdtemp(folder_.data()), nullptr);
     Folder folder = Folder::open(folder_).value();
     const std::string store = folder.path() / "store";
-    ASSERT_TRUE(folder.initialize(shm_name()) && ControlBlock::create(shm_name()) &&
-                create_embedded_store(store));
+    ASSERT_TRUE(folder.initialize(/*is_durable=*/false));
+    ASSERT_TRUE(ControlBlock::create(shm_name()) && create_embedded_store(store));
     ASSERT_TRUE(write_private_file(folder.path() / Location::kStoreAddressFile, store));
     ASSERT_TRUE(write_private_file(folder.secret_file(), "a secret that is long enough"));
     ASSERT_TRUE(propose_settings(*open_directory(folder_).value(), settings_for(spec, shm_name())));

@@ -7,6 +7,7 @@
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
 #include "local/local_etcd.h"
+#include "local/ports.h"
 
 namespace farlist {
 namespace {
@@ -35,12 +36,14 @@ class Scratch {
 
  private:
   void start_etcd() {
-    const EtcdPlan plan = plan_etcd(folder_, free_addresses(6).value(), std::nullopt);
-    for (const auto& command : plan.commands) {
+    Ports ports;
+    const std::vector<std::string> clients = ports.draw(kEtcdMembers).value();
+    const EtcdPeers peers = EtcdPeers::at(ports.draw(kEtcdMembers).value());
+    for (const auto& command : etcd_commands(folder_, clients, peers, std::nullopt)) {
       members_.push_back(
           Process::spawn(command, folder_ + "/etcd.log", ChildLifetime::kTied).value());
     }
-    url_ = plan.url;
+    url_ = local_etcd_url(clients);
     const auto store = open_etcd_store(url_, {}).value();
     FARLIST_CHECK(wait_until(60 * kSecond, [&] { return store->get("any").has_value(); }));
   }

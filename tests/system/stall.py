@@ -16,8 +16,9 @@ def stall(tmp_path_factory):
     library = tmp_path_factory.mktemp("stall") / "stall.so"
     subprocess.check_call(["g++", "-shared", "-fPIC", "-o", library, Path(__file__).with_suffix(".cc")])
 
-    def start(cluster, *words, at, after=""):
+    def start(cluster, *words, at, after="", skip=0):
         variables = {"LD_PRELOAD": str(library), "STALL_CALL": at[0], "STALL_FILE": at[1], "STALL_AFTER": after}
+        variables["STALL_SKIP"] = str(skip)
         command = cluster.start(*words, env=os.environ | variables, stderr=subprocess.PIPE)
         eventually(lambda: command.poll() is not None or thread_states(command.pid) == {"T"})
         assert command.poll() is None, command.stderr.read()

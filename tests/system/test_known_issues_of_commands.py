@@ -74,24 +74,3 @@ def test_two_of_three_machines_serve_without_etcd(deploy):  # noqa: F811
         trio.start_etcd()
         eventually(lambda: gateway.ask("find list0 0 0 0") == "ok 0")
         raise StillThere("calls were served only once etcd was back")
-
-
-@timed_known_issue
-def test_a_save_that_is_killed_while_it_stops_the_nodes_can_be_run_again(up, tmp_path):
-    def has_ended(node):
-        try:
-            with open(f"/proc/{node['pid']}/stat") as stat:
-                return ") Z" in stat.read()
-        except OSError:
-            return True
-
-    cluster = up(nodes=8, memory_mib=32)
-    cluster.perform(["create a", "insert a 1 2 3 4"])
-    nodes, down = cluster.status()["nodes"], cluster.start("down", "--save", tmp_path / "dump")
-    while down.poll() is None and sum(map(has_ended, nodes)) < 2:
-        pass
-    down.kill()
-    was_killed = down.wait() != 0
-    assert up(restore=tmp_path / "dump").script(["find a 1 2 3"]) == ["ok 4"]
-    if was_killed and cluster.start("down", "--save", tmp_path / "dump").wait() != 0:
-        raise StillThere("the second run is refused")
