@@ -131,6 +131,8 @@ Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
   std::signal(SIGQUIT, [](int) { std::_Exit(EXIT_SUCCESS); });
   FARLIST_TRY(check_machine(options.machine));
   FARLIST_TRY(check_reachable(options));
+  if (!options.data_dir.empty())
+    FARLIST_TRY(Storage::check_name(options.data_dir, options.cluster));
   for (;;) {
     const Answer<Afterwards> next = serve_one_cluster(options, machine_is_given);
     FARLIST_TRY(next);
@@ -172,9 +174,10 @@ void add_node(CLI::App& program) {
   add_number(command, "--memory-mib", options->memory_mib, "How much memory", kMinMemoryMib,
              kMaxMemoryMib)
       ->capture_default_str();
-  add_number(command, "--id", options->id,
-             "By default that of this machine's node at the same address, or else a new one", 0,
-             fabric::kMaxNodes - 1);
+  add_number(
+      command, "--id", options->id,
+      "By default that of its log, or of this machine's node at the same address, or a new one", 0,
+      fabric::kMaxNodes - 1);
   // It goes with --memory-mib, which the packaged unit always gives.
   command.add_flag("--witness", options->is_witness,
                    "Hold no lists, whatever --memory-mib says, and only vote, so that two machines "
@@ -192,6 +195,10 @@ void add_node(CLI::App& program) {
 An old --id needs its old --machine. The node then waits until no home needs the old
 process, unless that is known to have ended. A file in /dev/shm proves the end on the
 same host, so a container should keep that folder.
+
+With --data-dir the log says which node this is. Another cluster, --machine or --id, or
+less memory, is refused until that node is drained or retired. At another address it
+resumes. With more memory it starts empty, once no home needs its log.
 
 Under a drained node's id it stays drained until `drain --undo`, unless that node was
 retired --for-good. Even then it stays drained if it may be the removed machine itself:

@@ -173,6 +173,12 @@ Seats Ledgers::answering(Seats seats, Nanos limit) {
   return seats;
 }
 
+std::optional<fabric::Refusal> Ledgers::refusal(const Seat& seat) const {
+  const auto link = std::ranges::find(links_, seat, &Link::seat);
+  if (link == links_.end()) return std::nullopt;
+  return transport_->refusal(link - links_.begin());
+}
+
 void Ledgers::pause(Nanos span) {
   for (const Nanos until = now() + span; now() < until;) collect(until - now());
 }

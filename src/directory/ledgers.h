@@ -69,6 +69,8 @@ class Ledgers final : private fabric::Receiver {
   Words read_all(const Seats& seats, uint32_t offset, Nanos limit);
   // Those whose ledgers answer within `limit`.
   Seats answering(Seats seats, Nanos limit);
+  // Why the process at the seat's address has last refused this one, if it has.
+  std::optional<fabric::Refusal> refusal(const Seat& seat) const;
   // The fence key of a region of the seat's node, even if that has no lease (G5).
   std::optional<uint64_t> probe(const Seat& seat, fabric::RegionId region, Nanos limit);
 

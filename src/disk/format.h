@@ -39,6 +39,8 @@ struct Shape {
   uint64_t ledger_bytes = 0;
 
   uint64_t bytes() const { return regions * region_bytes + ledger_bytes; }
+  // The --memory-mib that gives so many regions.
+  uint64_t mib() const { return (regions * region_bytes + (1 << 20) - 1) >> 20; }
   bool operator==(const Shape&) const = default;
 };
 
@@ -62,6 +64,7 @@ struct Label {
   uint64_t wire_version = 0;
   Text machine;
   Text endpoint;
+  Text url;  // By which the node last found its cluster in etcd. It may be empty.
 
   bool operator==(const Label&) const = default;
 };
@@ -93,7 +96,7 @@ struct Anchor {
   // Nothing if the block is not sound. Fails if it is of a later format.
   static Answer<std::optional<Anchor>> decode(std::span<const std::byte> block);
 };
-static_assert(sizeof(Anchor) == 2192);
+static_assert(sizeof(Anchor) == 3216);
 
 struct GroupHeader {
   uint64_t checksum;  // XXH3 of the rest of the header and the records, seeded with the salt.

@@ -60,6 +60,12 @@ Answer<void> Log::christen(const Label& label, const std::function<Answer<void>(
   return {};
 }
 
+Answer<void> Log::relabel(const Label& label) {
+  FARLIST_CHECK(anchor_.serial != 0 && label.incarnation == anchor_.label.incarnation);
+  if (std::exchange(anchor_.label, label) == label) return {};
+  return write_anchor().and_then([this] { return unless_failed(file_->sync()); });
+}
+
 Answer<void> Log::save(std::span<const uint64_t> ledger, uint64_t beat) {
   const std::span<uint64_t> held = image_.words_of(Record::kLedger);
   FARLIST_CHECK(held.size() == ledger.size());

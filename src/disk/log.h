@@ -59,6 +59,8 @@ class Log final : public fabric::Disk {
   // Saves what the image has been given meanwhile, and then the anchors. `install` must put the
   // file where the next process will find it.
   Answer<void> christen(const Label& label, const std::function<Answer<void>()>& install);
+  // For a log that has been replayed, before its writer starts.
+  Answer<void> relabel(const Label& label);
 
   // For a writer that alone changes the image (vote_log.h). It saves this as the ledger, at once.
   Answer<void> save(std::span<const uint64_t> ledger, uint64_t beat);

@@ -6,14 +6,14 @@ Restart decide_restart(const Applicant& applicant, const Evidence& evidence) {
   if (!evidence.has_log) return Restart::kEmptyForNoLog;
   if (!evidence.anchor) return Restart::kEmptyForDamage;
   const Label& label = evidence.anchor->label;
-  if (label.cluster != applicant.cluster) return Restart::kEmptyForAnotherCluster;
+  if (label.cluster != applicant.cluster) return Restart::kRefuseAnotherCluster;
   if (label.node != applicant.node.value_or(label.node) ||
       label.machine != Label::Text::of(applicant.machine)) {
-    return Restart::kEmptyForAnotherNode;
+    return evidence.is_let_go ? Restart::kEmptyForAnotherNode : Restart::kRefuseAnotherNode;
   }
-  if (label.endpoint != Label::Text::of(applicant.endpoint) ||
-      evidence.anchor->shape != applicant.shape) {
-    return Restart::kEmptyForOtherOptions;
+  if (const Shape& shape = evidence.anchor->shape; shape != applicant.shape) {
+    const bool may_follow = evidence.is_let_go || applicant.shape.bytes() > shape.bytes();
+    return may_follow ? Restart::kEmptyForOtherMemory : Restart::kRefuseLessMemory;
   }
   if (evidence.has_bad_group) return Restart::kEmptyForDamage;
   switch (evidence.standing) {
@@ -43,15 +43,15 @@ std::string explain(Restart restart, const Evidence& evidence) {
       return "its log is missing";
     case Restart::kEmptyForDamage:
       return "its log is damaged";
-    case Restart::kEmptyForAnotherCluster:
+    case Restart::kRefuseAnotherCluster:
       return "its log is of another cluster";
+    case Restart::kRefuseAnotherNode:
     case Restart::kEmptyForAnotherNode:
       return fmt::format("its log is that of node {} of machine {}", label.node,
                          label.machine.string());
-    case Restart::kEmptyForOtherOptions:
-      return fmt::format("its log is for {} MiB at {}, and the node now has other options",
-                         anchor.shape.regions * anchor.shape.region_bytes >> 20,
-                         label.endpoint.string());
+    case Restart::kRefuseLessMemory:
+    case Restart::kEmptyForOtherMemory:
+      return fmt::format("its log is for {} MiB", anchor.shape.mib());
     case Restart::kEmptyForAge:
       return "its log is out of date, as its witnesses or etcd show";
     case Restart::kEmptyForASuccessor:

@@ -1,8 +1,11 @@
 // What a node does with the log that it finds when it starts.
 //
-// W10: It *resumes* only as the incarnation that the directory names, from a sound log, at the same
-//     address, and once a quorum has shown no later beat or stamp. To all others it has then only
-//     paused. Otherwise it starts empty, as an heir (node/succession.h), and gets fresh copies.
+// W10: It *resumes* only as the incarnation that the directory names, from a sound log, and once a
+//     quorum has shown no later beat or stamp. To all others it has then only paused. Otherwise it
+//     starts empty, as an heir (node/succession.h), and gets fresh copies.
+// W17: The label says which node it is. Options that contradict the label are *refused* until the
+//     cluster has *let go* of that log (node/log_owner.h). An address is no part of that: a node
+//     may resume at another (W18 of membership/resumption.h).
 #pragma once
 
 #include "disk/format.h"
@@ -17,7 +20,6 @@ struct Applicant {
   uint64_t cluster = 0;
   std::optional<uint64_t> node;
   std::string machine;
-  std::string endpoint;
   Shape shape;
 };
 
@@ -27,22 +29,28 @@ struct Evidence {
   std::optional<Anchor> anchor;
   bool has_bad_group = false;
   Standing standing = Standing::kUnknown;
+  bool is_let_go = false;
 };
 
 enum class Restart : uint8_t {
   kResume,
   kWait,
+  kRefuseAnotherCluster,
+  kRefuseAnotherNode,
+  kRefuseLessMemory,
   kEmptyForNoLog,
   kEmptyForDamage,
-  kEmptyForAnotherCluster,
   kEmptyForAnotherNode,
-  kEmptyForOtherOptions,
+  kEmptyForOtherMemory,
   kEmptyForAge,
   kEmptyForASuccessor,
   kEmptyForRetirement,
 };
 
 constexpr bool starts_empty(Restart restart) { return restart >= Restart::kEmptyForNoLog; }
+constexpr bool is_refused(Restart restart) {
+  return restart > Restart::kWait && !starts_empty(restart);
+}
 
 // More evidence never turns an empty start into another kind.
 Restart decide_restart(const Applicant& applicant, const Evidence& evidence);

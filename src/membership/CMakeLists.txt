@@ -12,5 +12,6 @@ add_library(farlist_membership STATIC
   seating.cc
   slow_witnesses.cc
   testimony.cc
-  vouchers.cc)
+  vouchers.cc
+  waiting.cc)
 target_link_libraries(farlist_membership PUBLIC farlist_directory PRIVATE farlist_disk absl::strings)

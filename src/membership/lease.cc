@@ -252,8 +252,10 @@ void Lease::ask_if_due(Host& host, const Seat& witness, Contact& contact, Nanos 
   const bool is_due = unanswered.empty()
                           ? !contact.is_broken || now >= contact.sent_at + kRetryPause
                           : contact.is_in_step && unanswered.size() <= kMostOpenBatches &&
-                                unanswered.back().sent_in < ballots_;
+                                unanswered.back().sent_in < ballots_ &&
+                                contact.endpoint == witness.peer.endpoint;
   if (!is_due) return;
+  contact.endpoint = witness.peer.endpoint;
   const Words expected = unanswered.empty() ? contact.held : unanswered.back().desired;
   if (const fabric::Disk* disk = host.gate().disk()) stamp_ = beat_.stamp_of(disk->stamp());
   unanswered.push_back({expected, {beat_.word, notch_.word, stamp_}, ballots_, now});

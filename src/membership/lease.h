@@ -175,6 +175,8 @@ class Lease {
     // Each expects what the one before it desires. There are several only if it is *in step*: it
     // has granted the last one that it has answered.
     std::deque<Request> unanswered;
+    // Where those went. A process may move (W18), and only one connection keeps replies in order.
+    std::string endpoint;
     bool is_in_step = false;
     std::optional<uint64_t> summoned_in;  // A visit with this number or more answers it (L10).
     bool is_broken = false;               // As of the last message.

@@ -21,8 +21,10 @@ Answer<NodeInfo> record_in(ClusterDirectory& directory, NodeId id) {
 // a quorum, since their disks may be old too.
 std::optional<Seats> ask_witnesses(const Resumer& resumer, Beat beat, const Seats& witnesses,
                                    Ledgers& ledgers) {
+  const Seats moved = resumer.whereabouts ? resumer.whereabouts(witnesses) : Seats();
   const uint32_t round = ledgers.begin_round();
   for (const Seat& witness : witnesses) ledgers.read_vote(witness, resumer.self.id);
+  for (const Seat& witness : moved) ledgers.read_vote(witness, resumer.self.id);
   Seats in_favour;
   const Nanos until = ledgers.now() + kTimeToShowAVote;
   while (ledgers.awaits_reply() && ledgers.now() < until) {
@@ -112,6 +114,35 @@ Answer<std::optional<Standing>> Resumer::settle_hearsay(Store& store, Ledgers& l
   own.version = hearsay->version;
   if (*standing == Standing::kCurrent) FARLIST_TRY(own.put(store, self.id));
   return *standing;
+}
+
+Signature::Signature(NodeId self, std::span<uint64_t> ledger) : word_(fabric::draw_id()) {
+  ledger[ledger::beat_of(self) / sizeof(uint64_t) + 1] = word_;
+}
+
+// One that listens on all of its host's addresses may answer at both.
+Answer<void> Signature::check_move(const NodeInfo& self, const std::string& former,
+                                   Ledgers& ledgers) const {
+  if (former == self.endpoint) return {};
+  Seat there = Seat::of(self);
+  there.peer.endpoint = former;
+  const uint32_t round = ledgers.begin_round();
+  for (const Seat& seat : {Seat::of(self), there}) ledgers.read_vote(seat, self.id);
+  bool is_here = false;
+  const Nanos until = ledgers.now() + kTimeToShowAVote;
+  while (ledgers.awaits_reply() && ledgers.now() < until) {
+    for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
+      if (reply.round != round || !reply.found) continue;
+      if (reply.found_next != word_) {
+        return failure("another process runs from a copy of its log, at {}",
+                       reply.seat.peer.endpoint);
+      }
+      is_here |= reply.seat != there;
+    }
+  }
+  if (is_here) return {};
+  return failure("it was at {}, and does not answer at {}. Check --listen and --advertise", former,
+                 self.endpoint);
 }
 
 Answer<void> confirm_record(Store& store, const NodeInfo& self) {

@@ -11,7 +11,14 @@
 // W16: A record that `recover` has written without that report is *hearsay*, and gives no vote. A
 //      process that has resumed neither learns its standing from it nor enrols in it. It goes by
 //      W15, and then *confirms* the record. So does one that has only been silent, by its life.
+// W18: A process may resume at a new address. Nothing above rests on addresses, so at worst it is a
+//      twin (L14). But a copy of a disk must not take a node's place, or speak for it, while that
+//      can be helped. So the process names its address (waiting.h) only once neither etcd nor a
+//      witness has objected, and nobody else answers for it at the old one. Witnesses are asked at
+//      both, and either can object. The node's record gets the address only after the resumption.
 #pragma once
+
+#include <functional>
 
 #include "disk/restart.h"
 #include "membership/electorate.h"
@@ -24,7 +31,8 @@ struct Resumer {
   Beat beat;  // These three are the disk's.
   fabric::Disk::Group stamp = 0;
   Electorate electorate;
-  bool has_operators_word = false;  // It then needs no quorum, only no objection.
+  bool has_operators_word = false;                 // It then needs no quorum, only no objection.
+  std::function<Seats(const Seats&)> whereabouts;  // W18. It may be empty.
 
   // Blocks for a second at most, besides the directory. Fails with the reason if it cannot tell
   // yet. `unvouched` heeds only objections, and `vouched` the council.
@@ -37,6 +45,21 @@ struct Resumer {
   LeaseRecord lease() const;
   // W16, for one that has yet to enrol. Nothing unless its record is hearsay.
   Answer<std::optional<disk::Standing>> settle_hearsay(Store& store, Ledgers& ledgers) const;
+};
+
+// W18. A random word by which a process tells its own ledger from that of a twin. It lies where the
+// node's own notch would, which no witness needs.
+class Signature {
+ public:
+  Signature() = default;
+  // Before the ledger is served.
+  Signature(NodeId self, std::span<uint64_t> ledger);
+
+  // Fails unless this process answers at its address, and no other at the `former` one.
+  Answer<void> check_move(const NodeInfo& self, const std::string& former, Ledgers& ledgers) const;
+
+ private:
+  uint64_t word_ = 0;
 };
 
 // W16, for one that has enrolled.

@@ -1,8 +1,10 @@
 add_library(farlist_node STATIC
   archive.cc
+  bulletin.cc
   departure.cc
   departure_rule.cc
   handover.cc
+  log_owner.cc
   lookout.cc
   node.cc
   readiness.cc

@@ -208,11 +208,8 @@ Answer<std::unique_ptr<Node>> Node::make(const Errand& errand) {
   FARLIST_TRY(memory);
   FARLIST_TRY(control);
   if (storage) {
-    storage->apply_as({settings.cluster_id,
-                       options.id,
-                       options.machine,
-                       fixed_endpoint(tcp_to_resume(tcp, *storage)),
-                       {memory->regions(), memory->region_bytes(), Storage::kLedgerBytes}});
+    const disk::Shape shape{memory->regions(), memory->region_bytes(), Storage::kLedgerBytes};
+    FARLIST_TRY(storage->apply_as({settings.cluster_id, options.id, options.machine, shape}));
   }
   auto node = std::make_unique<Node>(std::move(*memory), std::move(*control));
   node->settings_ = settings;
@@ -232,7 +229,7 @@ Answer<void> Node::resume(const Errand& errand) {
   gate_->ledger().region(0)[EtcdView::kOffset / sizeof(uint64_t)] = EtcdView::kInUse;
   gate_->use(scribe_->log(), /*is_in_doubt=*/true);
   FARLIST_TRY(serve(errand, tcp_to_resume(errand.tcp, *storage_)));
-  FARLIST_TRY(storage_->await_standing({*gate_, *scribe_, *chronicle_}, [this] {
+  FARLIST_TRY(storage_->await_standing({info_, *gate_, *scribe_, *chronicle_}, [this] {
     if (pleader_) pleader_->tend(*gate_);
   }));
   if (!storage_->may_resume()) return {};
@@ -254,14 +251,16 @@ Answer<void> Node::start_empty(const Errand& errand) {
     log::warn("The next process of this node will not know that this one has ended: {}.",
               taken.error());
   }
-  const Answer<NodeId> id = options.id ? *options.id : choose_id(directory, {info_, process_});
+  std::optional<NodeId> known = options.id;
+  if (!known && storage) known = storage->id_to_keep(info_.endpoint);
+  const Answer<NodeId> id = known ? *known : choose_id(directory, {info_, process_});
   FARLIST_TRY(id);
   info_.id = *id;
   FARLIST_TRY(appoint_coroner(options));
   FARLIST_TRY(equip(errand, {}));
   Succession succession({options, directory, settings, tcp.secret, lock, *coroner_, *tombstone_,
-                         memory_, gate_.get()});
-  FARLIST_TRY(succession.check_not_running(*id));
+                         memory_, gate_.get(), storage.get()});
+  FARLIST_TRY(succession.check_may_follow(info_));
   if (storage) {
     auto scribe = storage->draft_log(*id, *gate_, memory_);
     FARLIST_TRY(scribe);
@@ -315,7 +314,7 @@ Answer<void> Node::equip(const Errand& errand, recovery::Report remembered) {
 Answer<void> Node::begin_keeping(const Errand& errand) {
   const auto& [options, location, tcp, directory, settings, storage] = errand;
   note_vouching();
-  if (scribe_) FARLIST_TRY(storage_->end_doubt(*gate_, *scribe_));
+  if (scribe_) FARLIST_TRY(storage_->end_doubt(info_, *gate_, *scribe_));
   if (gate_ && lock_) {
     const Beat resumed = storage ? storage->resumed_beat() : Beat();
     const auto save = [this](const Electorate& electorate) {
@@ -386,7 +385,7 @@ Answer<void> Node::run(ClusterDirectory& directory, Departure& departure) {
 Answer<void> Node::tend_storage(const Answer<NodeInfo>& record) {
   if (!storage_ || !chronicle_) return {};
   if (keeper_->record().beat == Beat()) {
-    return storage_->tend_enrolment({*gate_, *scribe_, *chronicle_});
+    return storage_->tend_enrolment({info_, *gate_, *scribe_, *chronicle_});
   }
   if (record) storage_->tend_records(*record, *chronicle_, scribe_->log());
   return {};
@@ -394,6 +393,8 @@ Answer<void> Node::tend_storage(const Answer<NodeInfo>& record) {
 
 // What is left over from joining, and must not hold that up. The founder may have missed this node.
 Answer<void> Node::settle_in(ClusterDirectory& directory, const NodeInfo& record) {
+  owes_registration_ |=
+      storage_ && record.endpoint != info_.endpoint;  // A twin has moved it (W18).
   if (owes_registration_ && directory.check_not_gone_back()) {
     const Registration own{info_, process_, installation_of_host()};
     owes_registration_ = !directory.put_node(own, &record);

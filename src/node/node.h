@@ -25,7 +25,8 @@ namespace farlist {
 struct NodeOptions {
   std::string cluster;
   std::string machine;
-  // Without one, a node takes the id of its machine's node at the same endpoint, or else a new one.
+  // Without one, a node takes the id in its log, that of its machine's node at the same endpoint,
+  // or else a new one.
   std::optional<NodeId> id;
   uint32_t memory_mib = kDefaultMemoryMib;
   std::string listen = "127.0.0.1:0";  // HOST:PORT. Port 0 is any that is free.
@@ -87,7 +88,7 @@ class Node {
   ProcessIdentity process_ = ProcessIdentity::of(getpid());
   bool is_busy_ = false;
   bool bequeaths_ = false;
-  bool owes_registration_ = false;    // The record still names the pid of the last process.
+  bool owes_registration_ = false;    // The record still has the last process's pid and address.
   std::shared_ptr<Storage> storage_;  // If it is durable, like `scribe_`.
   std::optional<LifeLock> lock_;      // It outlives the server.
   fabric::NodeMemory memory_;

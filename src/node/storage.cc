@@ -7,6 +7,8 @@
 #include "base/log.h"
 #include "cluster/removal.h"
 #include "cluster/stop_signals.h"
+#include "directory/etcd_store.h"
+#include "node/log_owner.h"
 #include "node/vote_folder.h"
 
 namespace farlist {
@@ -23,39 +25,161 @@ std::unique_ptr<disk::Scribe> dating_marks(std::unique_ptr<disk::Scribe> scribe)
   return scribe;
 }
 
+std::string how_to_find(const disk::Label& label) {
+  const std::string url = label.url.string();
+  return url.empty() ? "Check --cluster" : "It was last started with --cluster " + url;
+}
+
+tl::unexpected<std::string> refuse_other_cluster(const std::string& folder,
+                                                 const disk::Label& label) {
+  return failure(
+      "the log in {} is of another cluster, which was not shut down here, and may need it. {}. If "
+      "that is right, and etcd was lost or restored, see `farlist recover --help`. Nothing "
+      "changed. "
+      "Only if that cluster's lists are no longer wanted, remove the folder",
+      folder, how_to_find(label));
+}
+
 }  // namespace
 
-Answer<std::unique_ptr<Storage>> Storage::open(const std::string& folder, Venue venue) {
-  std::unique_ptr<Storage> storage(new Storage(folder, std::move(venue)));
-  auto directory = storage->venue_.location.open_directory(storage->venue_.secret_file);
-  FARLIST_TRY(directory);
-  storage->directory_ = std::move(*directory);
-  Answer<std::unique_ptr<disk::Drive>> drive = disk::open_drive(folder);
+Answer<void> Storage::check_name(const std::string& folder, const std::string& cluster) {
+  const std::optional<disk::Anchor> anchor =
+      disk::open_to_read(std::filesystem::path(folder) / disk::kLogName)
+          .and_then([](const std::unique_ptr<disk::File>& log) { return read_anchor(*log); })
+          .value_or(std::nullopt);  // `open` tells of any trouble.
+  if (!anchor || !other_name_in(anchor->label, cluster)) return {};
+  if (!is_shut_down(anchor->label, cluster)) return refuse_other_cluster(folder, anchor->label);
+  const auto drive = disk::open_drive(folder);
   FARLIST_TRY(drive);
-  storage->drive_ = std::move(*drive);
-  Answer<disk::FoundLog> found = disk::find_log(*storage->drive_);
-  if (!found) return failure("cannot use the log in {}: {}", folder, found.error());
+  return Archive().discard(**drive).and_then([&] { return disk::remove_log(**drive); });
+}
 
-  const fabric::ClusterId own = storage->venue_.settings.cluster_id;
-  const fabric::ClusterId its = found->anchor ? found->anchor->label.cluster : own;
-  if (its != own && Tombstone(storage->venue_.cluster, its).is_there()) {
-    storage->discard_log();
-  } else {
-    storage->evidence_ = {.has_log = found->file != nullptr, .anchor = found->anchor};
-    storage->found_file_ = std::move(found->file);
+Answer<std::unique_ptr<Storage>> Storage::open(const std::string& folder, Venue venue) {
+  auto directory = venue.location.open_directory(venue.secret_file);
+  auto unvouched = venue.location.open_directory(venue.secret_file, Heed::kObjections);
+  auto ledgers = open_ledgers(venue.location, venue.secret_file, venue.settings);
+  FARLIST_TRY(directory);
+  FARLIST_TRY(unvouched);
+  FARLIST_TRY(ledgers);
+  std::unique_ptr<Storage> storage(new Storage(folder, std::move(venue)));
+  storage->directory_ = std::move(*directory);
+  storage->unvouched_ = std::move(*unvouched);
+  storage->ledgers_ = std::move(*ledgers);
+  return storage->find_log().map([&] { return std::move(storage); });
+}
+
+Storage::~Storage() {
+  if (has_draft_) std::ignore = drive_->remove(disk::kDraftName);
+}
+
+Answer<void> Storage::find_log() {
+  Answer<std::unique_ptr<disk::Drive>> drive = disk::open_drive(folder_);
+  FARLIST_TRY(drive);
+  drive_ = std::move(*drive);
+  Answer<disk::FoundLog> found = disk::find_log(*drive_);
+  if (!found) return failure("cannot use the log in {}: {}", folder_, found.error());
+  evidence_ = {.has_log = found->file != nullptr, .anchor = found->anchor};
+  found_file_ = std::move(found->file);
+
+  const fabric::ClusterId own = venue_.settings.cluster_id;
+  const std::optional<Archive::Found> archived = Archive::read(folder_);
+  is_founded_ = venue_.settings.bootstrapped || (archived && archived->settings.cluster_id == own &&
+                                                 archived->settings.bootstrapped);
+  const disk::Label label = evidence_.anchor.value_or(disk::Anchor()).label;
+  if (evidence_.anchor && label.cluster != own) {
+    if (!is_shut_down(label, venue_.cluster)) return refuse_other_cluster(folder_, label);
+    discard_log();
+    found_file_.reset();
   }
-  return storage;
+  const std::optional<NodeInfo> node = owner();
+  if (!node) return {};
+  id_ = node->id;
+  wait_ = {own, node->incarnation};
+  return Bulletin::open(venue_.location, id_).map([this](std::unique_ptr<Bulletin> opened) {
+    bulletin_ = std::move(opened);
+  });
 }
 
 std::optional<NodeInfo> Storage::owner() const {
-  if (!evidence_.anchor || evidence_.anchor->label.node >= fabric::kMaxNodes) return std::nullopt;
-  const disk::Label& label = evidence_.anchor->label;
-  return NodeInfo{.id = static_cast<NodeId>(label.node),
-                  .machine = label.machine.string(),
-                  .endpoint = label.endpoint.string(),
-                  .incarnation = label.incarnation,
-                  .ledger = label.ledger,
-                  .is_durable = true};
+  return evidence_.anchor ? owner_of(evidence_.anchor->label) : std::nullopt;
+}
+
+// A URL that does not fit is left out, since a part of it would name another cluster.
+disk::Label Storage::label_for(const NodeInfo& self) const {
+  disk::Label label = label_of(venue_.settings.cluster_id, self);
+  if (venue_.cluster.starts_with(kEtcdScheme) &&
+      venue_.cluster.size() <= label.url.letters.size()) {
+    label.url = disk::Label::Text::of(venue_.cluster);
+  }
+  return label;
+}
+
+// Before the founding no log has anything to lose (R19).
+Answer<void> Storage::apply_as(disk::Applicant applicant) {
+  applicant_ = std::move(applicant);
+  for (log::RateLimit limit; is_refused(restart());
+       std::this_thread::sleep_for(4 * kPauseInDoubt)) {
+    const disk::Label label = evidence_.anchor.value_or(disk::Anchor()).label;
+    if (restart() == disk::Restart::kRefuseAnotherCluster)
+      return refuse_other_cluster(folder_, label);
+    FARLIST_TRY(check_may_wait());
+    const Answer<bool> is_let_go =
+        is_founded_ ? has_let_go(*directory_, *ledgers_, owner().value_or(NodeInfo())) : true;
+    evidence_.is_let_go = is_let_go.value_or(false);
+    if (evidence_.is_let_go) break;
+    tell_wait(right_options());
+    const std::string why =
+        fmt::format("{}. Only to make it another node, run `farlist retire --node {}` first",
+                    wait_.reason, id_);
+    if (is_let_go && !names_another_node()) {
+      report("it does not start, since " + wait_.reason);
+      return failure("the options do not fit {}: {}. Nothing changed", folder_, why);
+    }
+    log::warn(limit, "Waiting, since the options do not fit {}: {}.", folder_, why);
+  }
+  return {};
+}
+
+// As a clause about "its log".
+std::string Storage::right_options() const {
+  const disk::Anchor anchor = evidence_.anchor.value_or(disk::Anchor());
+  const disk::Label& label = anchor.label;
+  std::string options;
+  if (label.machine != disk::Label::Text::of(applicant_.machine)) {
+    options += " --machine " + label.machine.string();
+  }
+  if (label.node != applicant_.node.value_or(label.node)) {
+    options += fmt::format(" --id {}", label.node);
+  }
+  if (const uint64_t bytes = anchor.shape.regions * anchor.shape.region_bytes;
+      anchor.shape != applicant_.shape) {
+    options += bytes == kMinRegionBytes
+                   ? " --witness"
+                   : fmt::format(" --memory-mib {}, and without --witness", anchor.shape.mib());
+  }
+  return fmt::format("{}. To resume from that, start it with{}", explain(restart(), evidence_),
+                     options);
+}
+
+// Whether the options are those of a node that the directory has, and the log is of another.
+bool Storage::names_another_node() {
+  if (restart() != disk::Restart::kRefuseAnotherNode) return false;
+  const Answer<std::vector<Registration>> all = directory_->registrations();
+  return !all || std::ranges::any_of(*all, [this](const Registration& one) {
+    return one.node.id != id_ && one.node.machine == applicant_.machine &&
+           one.node.id == applicant_.node.value_or(one.node.id);
+  });
+}
+
+Answer<void> Storage::check_may_wait() {
+  if (StopSignals::pending()) return failure("interrupted");
+  return {};
+}
+
+// An empty reason says that it waits no more, or has nothing that anybody could lose.
+void Storage::tell_wait(std::string reason) {
+  wait_.reason = is_founded_ ? std::move(reason) : "";
+  if (bulletin_) bulletin_->post(wait_);
 }
 
 recovery::Report Storage::remembered() const {
@@ -69,7 +193,7 @@ std::unique_ptr<disk::Scribe> Storage::read_log(fabric::HostGate& gate, fabric::
   FARLIST_CHECK(may_resume() && evidence_.anchor);
   const disk::Anchor& anchor = *evidence_.anchor;
   const disk::Image image{&memory, &gate.ledger()};
-  id_ = static_cast<NodeId>(anchor.label.node);
+  tell_wait("it is reading that");
   const Nanos began = monotonic_now();
   Answer<disk::Replay> read = disk::replay(*found_file_, anchor, image);
   if (!read) {
@@ -94,7 +218,9 @@ std::unique_ptr<disk::Scribe> Storage::read_log(fabric::HostGate& gate, fabric::
               {read->progress.beat},
               read->progress.stamp,
               electorate_,
-              venue_.trusts_disk};
+              venue_.trusts_disk,
+              [this](const Seats& seats) { return whereabouts_of(unvouched_->store(), seats); }};
+  signature_ = Signature(id_, gate.ledger().region(0));
   vouching_ = Vouching::in(gate.ledger().region(0));
   if (vouching_.shows_a_reload_before(Vouching::of(gate, process_))) {
     gate.vouch_for(~gate.generation());  // W14. No later load will come to that one.
@@ -105,54 +231,74 @@ std::unique_ptr<disk::Scribe> Storage::read_log(fabric::HostGate& gate, fabric::
 
 Answer<void> Storage::await_standing(const Candidate& node,
                                      const std::function<void()>& meanwhile) {
-  auto unvouched = venue_.location.open_directory(venue_.secret_file, Heed::kObjections);
-  auto ledgers = open_ledgers(venue_.location, venue_.secret_file, venue_.settings);
-  FARLIST_TRY(unvouched);
-  FARLIST_TRY(ledgers);
-  unvouched_ = std::move(*unvouched);
-  ledgers_ = std::move(*ledgers);
   Tombstone tombstone(venue_.cluster, venue_.settings.cluster_id);
   for (log::RateLimit limit;; std::this_thread::sleep_for(kPauseInDoubt)) {
-    if (StopSignals::pending()) return failure("interrupted");
+    FARLIST_TRY(check_may_wait());
     meanwhile();
     const Answer<disk::Standing> standing = find_standing(node);
     evidence_.standing = standing.value_or(disk::Standing::kUnknown);
-    if (restart() != disk::Restart::kWait) return {};
+    if (restart() != disk::Restart::kWait) break;
     if (standing) continue;
     if (tombstone.ends_the_wait()) return failure("{}", standing.error());
     log::warn(limit, "Node {} cannot tell yet that its log is current: {}.", id_, standing.error());
+    tell_wait(reason_to_wait(standing.error()));
     answer_recover(node);
   }
+  if (!may_resume()) wait_.endpoint.clear();
+  tell_wait("");
+  if (may_resume()) bulletin_.reset();
+  return {};
+}
+
+// Once `recover` has asked, the witnesses' word says more than that etcd is behind.
+std::string Storage::reason_to_wait(const std::string& obstacle) const {
+  if (standing_alone_ == disk::Standing::kOutrun) return "";
+  return standing_alone_ ? obstacle
+                         : "it cannot report to `recover`, since " + standing_alone_.error();
 }
 
 // A state that lacks the node's record, or has an earlier process in it, would cost a good log.
 Answer<disk::Standing> Storage::find_standing(const Candidate& node) {
+  may_be_here_ = failure("etcd has not answered");
   const Answer<bool> is_ahead = node.chronicle.is_ahead_of(unvouched_->store());
   FARLIST_TRY(is_ahead);
-  if (*is_ahead) {
-    return failure(
-        "etcd lacks records that this node remembers. Give etcd its true disks, or leave the nodes "
-        "running and run `farlist recover`");
+  const disk::Label label = evidence_.anchor.value_or(disk::Anchor()).label;
+  Answer<disk::Standing> standing = failure(
+      "etcd lacks records that this node remembers. {}Give etcd its true disks, or leave the nodes "
+      "running and run `farlist recover`",
+      label.url == label_for(node.self).url ? "" : how_to_find(label) + ". ");
+  std::string former = label.endpoint.string();
+  if (!*is_ahead) {
+    if (!standing_alone_) standing_alone_ = disk::Standing::kUnknown;
+    standing = resumer_.find_standing(*unvouched_, *directory_, *ledgers_);
+    if (standing && *standing > disk::Standing::kCurrent) return standing;
+    const Answer<NodeInfo> record = unvouched_->node(id_);
+    if (record) former = record->endpoint;
   }
-  return resumer_.find_standing(*unvouched_, *directory_, *ledgers_);
+  may_be_here_ = signature_.check_move(node.self, former, *ledgers_);  // W18
+  wait_.endpoint = may_be_here_ ? node.self.endpoint : "";
+  FARLIST_TRY(may_be_here_);
+  return standing;
 }
 
 // W15. It then votes, since `recover` must void its mark.
 void Storage::answer_recover(const Candidate& node) {
-  const Answer<void> answered = node.chronicle.report_from_disk([&]() -> Answer<LeaseRecord> {
-    const Answer<disk::Standing> standing = resumer_.find_standing_alone(*ledgers_);
-    FARLIST_TRY(standing);
-    if (*standing != disk::Standing::kCurrent) return failure("its log is out of date");
+  const auto prove = [&]() -> Answer<LeaseRecord> {
+    FARLIST_TRY(may_be_here_);
+    standing_alone_ = resumer_.find_standing_alone(*ledgers_);
+    FARLIST_TRY(standing_alone_);
+    if (*standing_alone_ != disk::Standing::kCurrent) return failure("its log is out of date");
     if (resumer_.beat == Beat()) return failure("it has never served");
-    return end_doubt(node.gate, node.scribe).map([this] { return resumer_.lease(); });
-  });
+    return end_doubt(node.self, node.gate, node.scribe).map([this] { return resumer_.lease(); });
+  };
+  const Answer<void> answered = node.chronicle.report_from_disk(node.self.endpoint, prove);
   static log::RateLimit limit;
   if (!answered) log::warn(limit, "Node {} cannot report to `recover`: {}.", id_, answered.error());
 }
 
 // Its standing may have come from an old etcd, which now keeps it from enrolling.
 Answer<void> Storage::tend_enrolment(const Candidate& node) {
-  if (!ledgers_) return {};  // It has started empty.
+  if (resumer_.self.incarnation == 0) return {};  // It has started empty.
   answer_recover(node);
   const auto standing = resumer_.settle_hearsay(unvouched_->store(), *ledgers_);
   static log::RateLimit limit;
@@ -165,7 +311,9 @@ Answer<void> Storage::tend_enrolment(const Candidate& node) {
   return {};
 }
 
-Answer<void> Storage::end_doubt(fabric::HostGate& gate, disk::Scribe& scribe) {
+Answer<void> Storage::end_doubt(const NodeInfo& self, fabric::HostGate& gate,
+                                disk::Scribe& scribe) {
+  if (gate.is_in_doubt()) FARLIST_TRY(scribe.log().relabel(label_for(self)));
   if (gate.is_in_doubt()) {  // The last process had another clock, and its marks are yet the last.
     scribe.log().put_in_ledger(kTimelinessOffset, std::array<uint64_t, 2>{});
   }
@@ -176,14 +324,34 @@ Answer<void> Storage::end_doubt(fabric::HostGate& gate, disk::Scribe& scribe) {
 }
 
 Answer<void> Storage::await_settings() {
+  const bool is_whole = restart() == disk::Restart::kEmptyForOtherMemory && !evidence_.is_let_go;
+  tell_wait(is_whole ? right_options() : "");
   Tombstone tombstone(venue_.cluster, venue_.settings.cluster_id);
   for (log::RateLimit limit;; std::this_thread::sleep_for(10 * kPauseInDoubt)) {
-    if (StopSignals::pending()) return failure("interrupted");
-    const Answer<ClusterSettings> held = directory_->required_settings();
-    if (held && held->cluster_id == venue_.settings.cluster_id) return {};
+    FARLIST_TRY(check_may_wait());
+    Answer<ClusterSettings> held = directory_->required_settings();
+    if (held && held->cluster_id == venue_.settings.cluster_id) {
+      if (held->bootstrapped || !is_founded_) return {};
+      held = failure("etcd is as it was before the founding. Run `farlist recover`");
+    }
     if (held || tombstone.is_there()) return failure("its cluster is gone");
     log::warn(limit, "Waiting: {}.", held.error());
   }
+}
+
+std::optional<NodeId> Storage::id_to_keep(const std::string& endpoint) {
+  if (!owner() || evidence_.is_let_go) return std::nullopt;
+  const Answer<NodeInfo> record = directory_->node(id_);
+  const bool is_a_copy = record && record->endpoint != endpoint && is_serving(*record, *ledgers_);
+  return is_a_copy ? std::nullopt : std::optional(id_);
+}
+
+std::string Storage::way_back() const {
+  if (!wait_.reason.empty()) return "This node need not wait: " + wait_.reason;
+  if (evidence_.has_log) return "";
+  return fmt::format(
+      "{} has no log. If that is the wrong folder, or its drive is not mounted, mend that first",
+      folder_);
 }
 
 Answer<std::unique_ptr<disk::Scribe>> Storage::draft_log(NodeId id, fabric::HostGate& gate,
@@ -191,7 +359,6 @@ Answer<std::unique_ptr<disk::Scribe>> Storage::draft_log(NodeId id, fabric::Host
   FARLIST_CHECK(!may_resume());
   id_ = id;
   resumer_ = {};
-  ledgers_.reset();
   electorate_ = {};
   vouching_ = {};
   found_file_.reset();
@@ -213,6 +380,7 @@ Answer<std::unique_ptr<disk::Scribe>> Storage::draft_log(NodeId id, fabric::Host
     if (!StopSignals::pending()) report("it cannot make its log: " + file.error());
     return failure("cannot make a log in {}: {}", folder_, file.error());
   }
+  has_draft_ = true;
   return dating_marks(std::make_unique<disk::Scribe>(gate, std::move(*file), plan, image));
 }
 
@@ -220,13 +388,15 @@ Answer<std::unique_ptr<disk::Scribe>> Storage::draft_log(NodeId id, fabric::Host
 Answer<void> Storage::install_log(const NodeInfo& self, disk::Log& log) {
   const bool keeps = evidence_.has_log && !is_old_log_spare();
   const std::string kept = keeps ? fmt::format("log.old-{:016x}", self.incarnation) : "";
-  const disk::Label label = label_of(venue_.settings.cluster_id, self);
+  tell_wait("");
+  bulletin_.reset();
   const Answer<void> installed =
-      log.christen(label, [&] { return disk::install_draft(*drive_, kept); });
+      log.christen(label_for(self), [&] { return disk::install_draft(*drive_, kept); });
   if (!installed) {
     report("it cannot make its log: " + installed.error());
     return failure("cannot make a log in {}: {}", folder_, installed.error());
   }
+  has_draft_ = false;
   if (keeps) {
     log::warn("The earlier log is now {}/{}. Remove it once you know that no list is missing.",
               folder_, kept);

@@ -14,6 +14,7 @@
 #include "membership/resumption.h"
 #include "membership/vouching.h"
 #include "node/archive.h"
+#include "node/bulletin.h"
 #include "recovery/chronicle.h"
 
 namespace farlist {
@@ -32,11 +33,17 @@ class Storage {
     bool trusts_disk = false;  // As in NodeOptions.
   };
 
+  // W17. Fails if the log is of a cluster with another name, unless that has been shut down. It
+  // needs no settings, so it can come before the node waits for some.
+  static Answer<void> check_name(const std::string& folder, const std::string& cluster);
   static Answer<std::unique_ptr<Storage>> open(const std::string& folder, Venue venue);
+  ~Storage();
 
   // The node whose log it is, as far as the label tells.
   std::optional<NodeInfo> owner() const;
-  void apply_as(disk::Applicant applicant) { applicant_ = std::move(applicant); }
+  // W17. Fails if the options are refused. It waits instead while they may be right, and the log
+  // only a copy of another node's.
+  Answer<void> apply_as(disk::Applicant applicant);
   bool may_resume() const { return !starts_empty(restart()); }
 
   // Empty unless the folder has that of the log's incarnation.
@@ -44,6 +51,7 @@ class Storage {
 
   // A process that has read its log, and serves in doubt.
   struct Candidate {
+    const NodeInfo& self;
     fabric::HostGate& gate;
     disk::Scribe& scribe;
     recovery::Chronicle& chronicle;
@@ -57,14 +65,20 @@ class Storage {
   Answer<void> tend_enrolment(const Candidate& node);
   Beat resumed_beat() const { return resumer_.beat; }
   // G12. It may be repeated.
-  Answer<void> end_doubt(fabric::HostGate& gate, disk::Scribe& scribe);
+  Answer<void> end_doubt(const NodeInfo& self, fabric::HostGate& gate, disk::Scribe& scribe);
 
-  // To start empty, these three do. The node takes its id before the last. The first takes as long
-  // as etcd has lost the cluster.
+  // To start empty, these four do. The node takes its id before the last. The first takes as long
+  // as etcd has lost the cluster. The second gives the id of the log's owner, unless the process at
+  // `endpoint` is to be another node.
   Answer<void> await_settings();
+  std::optional<NodeId> id_to_keep(const std::string& endpoint);
   Answer<std::unique_ptr<disk::Scribe>> draft_log(NodeId id, fabric::HostGate& gate,
                                                   fabric::NodeMemory& memory);
   Answer<void> install_log(const NodeInfo& self, disk::Log& log);
+  // Fails if a node that is waiting to join is to give up.
+  Answer<void> check_may_wait();
+  // For one that waits for its id: what else an operator can do, if anything, as a sentence.
+  std::string way_back() const;
 
   // To be called every so often. Fails once the drive has, and otherwise gives whether it works.
   Answer<bool> watch(disk::Scribe& scribe);
@@ -81,6 +95,12 @@ class Storage {
   Storage(std::string folder, Venue venue) : folder_(std::move(folder)), venue_(std::move(venue)) {}
 
   disk::Restart restart() const { return decide_restart(applicant_, evidence_); }
+  Answer<void> find_log();
+  disk::Label label_for(const NodeInfo& self) const;
+  std::string right_options() const;
+  bool names_another_node();
+  void tell_wait(std::string reason);
+  std::string reason_to_wait(const std::string& obstacle) const;
   Answer<disk::Standing> find_standing(const Candidate& node);
   void answer_recover(const Candidate& node);
   bool is_old_log_spare();
@@ -96,10 +116,18 @@ class Storage {
   disk::Applicant applicant_;
   disk::Evidence evidence_;
   std::string damage_;
-  bool was_named_ = false;  // The directory had the old log's incarnation, and not as retired.
-  Resumer resumer_;
-  std::unique_ptr<ClusterDirectory> unvouched_;  // These two are for the resumer.
+  bool was_named_ = false;   // The directory had the old log's incarnation, and not as retired.
+  bool is_founded_ = false;  // As etcd or the chronicle says.
+  std::unique_ptr<ClusterDirectory> unvouched_;
   std::unique_ptr<Ledgers> ledgers_;
+  Resumer resumer_;
+  Signature signature_;
+  Answer<void> may_be_here_;  // W18, as of the latest try.
+  // What its witnesses have shown when `recover` last asked (W15).
+  Answer<disk::Standing> standing_alone_ = disk::Standing::kUnknown;
+  std::unique_ptr<Bulletin> bulletin_;  // From the finding of a log until the node has joined.
+  Wait wait_;
+  bool has_draft_ = false;
   Electorate electorate_;      // As the log has it.
   uint64_t confirmed_at_ = 0;  // The revision of the node's record (W16).
   const ProcessIdentity process_ = ProcessIdentity::of(getpid());

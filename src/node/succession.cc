@@ -35,10 +35,16 @@ tl::unexpected<std::string> has_answered(const NodeInfo& node) {
 
 }  // namespace
 
-Answer<void> Succession::check_not_running(NodeId id) {
-  return last_record(parts_.directory, id).and_then([this](const NodeInfo& last) {
-    return check_silent(last);
-  });
+Answer<void> Succession::check_may_follow(const NodeInfo& self) {
+  const Answer<NodeInfo> last = last_record(parts_.directory, self.id);
+  FARLIST_TRY(last);
+  FARLIST_TRY(check_silent(*last));
+  return check_fits(*last, self);
+}
+
+Answer<void> Succession::check_fits(const NodeInfo& last, const NodeInfo& self) const {
+  if (last.incarnation == 0 || !parts_.settings.bootstrapped) return {};
+  return check_succession(last, self);
 }
 
 Answer<LedgerId> Succession::take_id(Registration self) {
@@ -47,12 +53,11 @@ Answer<LedgerId> Succession::take_id(Registration self) {
   Nanos claimed_at = 0;
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     if (StopSignals::pending()) return failure("interrupted");
+    if (parts_.storage != nullptr) FARLIST_TRY(parts_.storage->check_may_wait());
     disown_fallbacks();
     const Nanos asked_at = monotonic_now();
     Answer<NodeInfo> last = last_record(parts_.directory, id);
-    if (last && last->incarnation != 0 && parts_.settings.bootstrapped) {
-      FARLIST_TRY(check_succession(last.value(), self.node));
-    }
+    if (last) FARLIST_TRY(check_fits(*last, self.node));
     const bool is_absent = last && last->incarnation == claimed.incarnation &&
                            last->heir_since != 0 && last->heir_since == claimed.heir_since &&
                            asked_at - claimed_at >= kTimeToObject;
@@ -102,7 +107,8 @@ Answer<LedgerId> Succession::take_id(Registration self) {
           parts_.directory.store().condition() == Store::Condition::kGoneBack ||
           parts_.coroner.directory().store().condition() == Store::Condition::kGoneBack;
       if (has_gone_back && parts_.tombstone.ends_the_wait()) return failure("{}", last.error());
-      log::warn(limit, "Waiting: {}.", last.error());
+      const std::string way = parts_.storage != nullptr ? parts_.storage->way_back() : "";
+      log::warn(limit, "Waiting: {}{}{}.", last.error(), way.empty() ? "" : ". ", way);
       continue;
     }
     // Until the founding, a process that has ended ties its id to no machine or size (R19).
@@ -205,6 +211,13 @@ Answer<void> Succession::check_not_needed(const NodeInfo& last) {
     homes = static_cast<ptrdiff_t>(*left);
   }
   if (homes == 0) return {};
+  if (last.is_durable) {
+    return failure(
+        "{1} homes still need the last process of node {0}. A janitor moves them away, unless a "
+        "second machine is silent too. In that case start its node. Only if the log that node {0} "
+        "had is gone or out of date, run `farlist retire --node {0}`",
+        last.id, homes);
+  }
   return failure(
       "the last process of node {0}, at {1}, is silent but may live on, and {2} homes still need "
       "it. A janitor moves them away, unless a second machine is silent too. In that case wake or "

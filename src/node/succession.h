@@ -32,18 +32,20 @@ class Succession {
     // Nobody reaches these two before the id has passed.
     fabric::NodeMemory& memory;
     fabric::Gate* gate;  // Null in a cluster without leases.
+    Storage* storage;    // Null unless the node is durable.
   };
 
   explicit Succession(const Parts& parts) : parts_(parts) {}
 
-  // Fails if an earlier process still answers as node `id`.
-  Answer<void> check_not_running(NodeId id);
+  // The refusals that need no wait: an earlier process still answers, or `self` does not fit it.
+  Answer<void> check_may_follow(const NodeInfo& self);
   // Registers `self`, whose server runs, and waits for as long as that takes. Fails on a stop
   // signal, if the cluster is removed, or if the last process turns out to be running. Gives the id
   // of its ledger.
   Answer<LedgerId> take_id(Registration self);
 
  private:
+  Answer<void> check_fits(const NodeInfo& last, const NodeInfo& self) const;
   Fate fate_of(const NodeInfo& last, bool is_absent, const ProcessIdentity& self);
   LedgerId take_over_ledger(const NodeInfo& last, const Fate& fate, LedgerId fresh);
   Answer<void> check_silent(const NodeInfo& last);

@@ -202,7 +202,8 @@ bool Chronicle::is_older(const Record& held) const {
 }
 
 // Unless etcd lacks the council that this node remembers, that council objects to an old state.
-Answer<void> Chronicle::report_from_disk(const std::function<Answer<LeaseRecord>()>& prove) {
+Answer<void> Chronicle::report_from_disk(const std::string& endpoint,
+                                         const std::function<Answer<LeaseRecord>()>& prove) {
   const std::array keys{std::string(kRequestKey), std::string(kCouncilKey),
                         std::string(records::kSettingsKey), records::node_key(self_)};
   const Answer<std::vector<Record>> held = unheeding_->get_each(keys);
@@ -210,6 +211,7 @@ Answer<void> Chronicle::report_from_disk(const std::function<Answer<LeaseRecord>
   if (!is_due(held->front())) return {};
   const Answer<LeaseRecord> lease = prove();
   FARLIST_TRY(lease);
+  endpoint_ = endpoint;
   const auto has_gone_back = [this](const Record& one) { return is_older(without_base(one)); };
   return answer(held->front(), std::ranges::any_of(*held, has_gone_back), *lease);
 }
@@ -218,6 +220,7 @@ Answer<void> Chronicle::answer(const Record& request, bool objects, const LeaseR
   Report report = memory_;
   report.objects = objects;
   report.own_leases[self_] = lease;
+  if (!endpoint_.empty()) report.own_endpoints[self_] = endpoint_;
   FARLIST_TRY(send_report(*unheeding_, request, self_, report));
   answered_ = request;
   log::info("Node {} has told `recover` what it remembers of the directory.", self_);

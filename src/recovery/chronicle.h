@@ -62,7 +62,8 @@ class Chronicle {
   // For a process that has resumed and has no lease yet. It is `ahead` if etcd lacks what it
   // remembers. If `recover` has asked, it reports with the lease that `prove` gives, if any.
   Answer<bool> is_ahead_of(Store& store) const;
-  Answer<void> report_from_disk(const std::function<Answer<LeaseRecord>()>& prove);
+  Answer<void> report_from_disk(const std::string& endpoint,
+                                const std::function<Answer<LeaseRecord>()>& prove);
 
  private:
   bool is_due(const Record& request) const {
@@ -82,8 +83,9 @@ class Chronicle {
   const NodeId self_;
   const std::unique_ptr<Store> unheeding_;
   Report memory_;
-  Records unheard_;  // The nodes' records as last read, if that reading has not counted.
-  Record answered_;  // The latest request.
+  std::string endpoint_;  // Once it has reported from its disk.
+  Records unheard_;       // The nodes' records as last read, if that reading has not counted.
+  Record answered_;       // The latest request.
   Mark mark_;
   Nanos mark_noted_at_ = 0;
   Nanos timely_until_ = 0;

@@ -29,6 +29,20 @@ Record record_in(const Records& records, const std::string& key) {
 
 uint64_t term_of(Beat beat) { return Beat::Term::of(beat.word); }
 
+// W18
+Answer<void> follow_moves(Report& report) {
+  for (const auto& [node, endpoint] : report.own_endpoints) {
+    const auto record = report.latest.find(records::node_key(node));
+    if (record == report.latest.end()) continue;
+    Answer<Registration> one = records::decode_registration(record->second);
+    FARLIST_TRY(one);
+    if (!report.is_from(node, one->node.incarnation)) continue;
+    one->node.endpoint = endpoint;
+    record->second.value = records::encode(*one);
+  }
+  return {};
+}
+
 // Ledgers::read_all for any number of seats.
 Ledgers::Words read_in_turns(Ledgers& ledgers, const Seats& seats, uint32_t offset) {
   Ledgers::Words words;
@@ -55,6 +69,7 @@ Answer<std::vector<Registration>> registrations_in(const Records& records) {
 }
 
 Answer<void> Members::call_roll() {
+  FARLIST_TRY(follow_moves(report_));
   const Answer<std::vector<Registration>> nodes = registrations_in(report_.latest);
   const Answer<Council> council =
       Council::decode(record_in(report_.latest, std::string(kCouncilKey)));

@@ -47,6 +47,7 @@ std::string Report::encode() const {
   for (const auto& [node, lease] : own_leases) {
     text += fmt::format("lease - {} {}\n", node, lease.encode());
   }
+  for (const auto& [node, at] : own_endpoints) text += fmt::format("at - {} {}\n", node, at);
   return text;
 }
 
@@ -73,6 +74,8 @@ Answer<Report> Report::decode(const std::string& text) {
       const Answer<LeaseRecord> lease = LeaseRecord::decode({"", words[3], 1});
       FARLIST_TRY(lease);
       report.own_leases[number] = *lease;
+    } else if (section == "at" && number < fabric::kMaxNodes) {
+      report.own_endpoints[number] = words[3];
     } else {
       return damaged;
     }
@@ -90,6 +93,7 @@ void Report::merge(Report other) {
   followed_marks.merge(other.followed_marks);
   timely_marks.merge(other.timely_marks);
   own_leases.merge(other.own_leases);
+  own_endpoints.merge(other.own_endpoints);
 }
 
 Answer<Record> overwrite(Store& store, const std::string& key, const std::string& value) {

@@ -39,6 +39,8 @@ struct Report {
   std::map<NodeId, uint64_t> timely_marks;
   // As each reporter has last put it. A listing could be older than a change of its witnesses.
   std::map<NodeId, LeaseRecord> own_leases;
+  // Where each reporter that has resumed listens. The records may have its former address (W18).
+  std::map<NodeId, std::string> own_endpoints;
 
   bool is_from(NodeId node, fabric::Incarnation process) const {
     const auto own = own_leases.find(node);

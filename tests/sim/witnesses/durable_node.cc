@@ -19,8 +19,7 @@ void Node::give_disk(std::shared_ptr<Platter> platter, disk::Evidence known,
 
 disk::Restart Node::restart() const {
   const disk::Shape shape{1, memory_.region_bytes(), gate_.words().region_bytes()};
-  return decide_restart({Stage::kCluster, info_.id, info_.machine, info_.endpoint, shape},
-                        evidence_);
+  return decide_restart({Stage::kCluster, info_.id, info_.machine, shape}, evidence_);
 }
 
 void Node::make_scribe(std::unique_ptr<disk::File> file, const disk::Anchor& anchor,
