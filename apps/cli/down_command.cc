@@ -197,6 +197,7 @@ Answer<void> remove_from_etcd(const Arguments& arguments) {
   if (!arguments.file && !arguments.give_up_data) {
     return failure("without --save FILE or --give-up-data, this command needs a folder");
   }
+  if (!arguments.file) FARLIST_TRY(check_no_way_back(arguments.cluster, arguments.secret_file));
   FARLIST_TRY(arguments.file ? save_and_then(arguments, *arguments.file, remove)
                              : remove(std::nullopt));
   if (!was_founded) {
@@ -245,7 +246,9 @@ void add_down(CLI::App& program) {
   add_notes(command, R"(
 --save refuses if a home is lost, unproven or out of reach, or if etcd is full. If it
 cannot write the file or read a list, the cluster serves again. Nodes at the same
-addresses keep their ids for the next `init`.)");
+addresses keep their ids for the next `init`.
+
+On etcd, --give-up-data refuses while nodes refuse that etcd or wait with their logs.)");
 }
 
 }  // namespace farlist::cli

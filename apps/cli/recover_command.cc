@@ -9,6 +9,7 @@ namespace farlist::cli {
 namespace {
 
 void print(const recovery::Summary& summary) {
+  if (!summary.waiting.empty()) fmt::print("{}.\n", summary.waiting);
   if (summary.result == recovery::Summary::Result::kWasCurrent) {
     fmt::print("etcd is current, as every node that answers has confirmed. Nothing changed.\n");
     return;
@@ -73,6 +74,8 @@ node or home, unless it says so. It refuses in these cases:
 - A home's current copy may be only on silent machines, or keeping their copies would
   take over 256 MiB of links in etcd. Wake the machines that it names, or add
   --give-up-data, which retires all silent nodes and leaves such homes unproven or lost.
+- A node that it needs has its log, and waits. It says for what, and --give-up-data
+  changes nothing about that.
 - Most of the up to five machines that watch etcd are silent, and --give-up-data cannot
   retire them. If you found the cluster anew instead, restart the nodes that are left.)");
 }

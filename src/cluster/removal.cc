@@ -6,11 +6,14 @@
 
 #include "base/decimal.h"
 #include "client/connect.h"
+#include "cluster/etcd_view.h"
 #include "directory/binding.h"
 #include "directory/etcd_store.h"
 #include "directory/location.h"
 #include "directory/rebased_store.h"
 #include "directory/records.h"
+#include "membership/lease_record.h"
+#include "membership/waiting.h"
 
 namespace farlist {
 namespace {
@@ -72,7 +75,55 @@ Answer<ClusterSettings> remove_at(const std::string& url, const std::optional<Ph
   return failure("etcd has not confirmed that the cluster is removed");
 }
 
+// A process that runs may have made a write that never counted, so its word is asked for, and not
+// its mark.
+Answer<void> check_none_refuses(Store& store, Ledgers& ledgers) {
+  const Answer<std::vector<Record>> nodes = store.list(records::kNodePrefix);
+  FARLIST_TRY(nodes);
+  Seats seats;
+  for (const Record& record : *nodes) {
+    const Answer<Registration> one = records::decode_registration(without_base(record));
+    if (one && one->node.ledger != 0) seats.push_back(Seat::of(one->node));
+  }
+  Ledgers::Words views = ledgers.read_all(seats, EtcdView::kOffset, kSecond);
+  std::vector<NodeId> refusing;
+  for (const Seat& seat : seats) {
+    if (views[seat.ledger] == EtcdView::kRefused) refusing.push_back(seat.node);
+  }
+  if (refusing.empty()) return {};
+  return failure(
+      "nodes {} are running, and refuse etcd, which is not as they last saw it. `farlist recover` "
+      "brings their lists back",
+      fmt::join(refusing, ", "));
+}
+
 }  // namespace
+
+// `remove_cluster` tells of a cluster that cannot be read, and needs no secret.
+Answer<void> check_no_way_back(const std::string& url, const std::string& secret_file) {
+  const Answer<Location> location = Location::resolve(url);
+  FARLIST_TRY(location);
+  const auto store = open_unheeding(url);
+  FARLIST_TRY(store);
+  const Answer<Record> held = (*store)->get(records::kSettingsKey);
+  FARLIST_TRY(held);
+  const Answer<ClusterSettings> settings = records::decode_settings(without_base(*held));
+  if (!settings) return {};
+  const Answer<Waiters> waiters = Waiters::survey(
+      **store, [&](NodeId, const Wait& wait) { return wait.cluster == settings->cluster_id; });
+  FARLIST_TRY(waiters);
+  Answer<void> verdict;
+  if (!waiters->empty()) {
+    verdict = failure("the lists need not be lost. {}", waiters->describe());
+  } else if (const auto ledgers = open_ledgers(*location, secret_file, *settings);
+             ledgers && *ledgers) {
+    verdict = check_none_refuses(**store, **ledgers);
+  }
+  if (verdict) return {};
+  return failure(
+      "{}. Nothing changed. Only if the lists are no longer wanted, stop those nodes first",
+      verdict.error());
+}
 
 // A store that heeds no council takes the member with the highest revision, which may have parted
 // from the others. A phase names its run, so only the state that the run has used can be in it. The

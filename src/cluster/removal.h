@@ -19,4 +19,8 @@ Answer<bool> remove_if_half_restored(ClusterDirectory& directory, const std::str
 // the ids of that cluster, since one that was started with --id can take no other than its own.
 Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registration& newcomer);
 
+// For a removal without a dump. What etcd says of the cluster may be old, and its lists only seem
+// to be beyond saving. So this fails while nodes refuse that etcd, or wait with their logs.
+Answer<void> check_no_way_back(const std::string& url, const std::string& secret_file);
+
 }  // namespace farlist

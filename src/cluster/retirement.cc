@@ -9,6 +9,7 @@
 #include "directory/etcd_client.h"
 #include "inspect/observer.h"
 #include "membership/lease.h"
+#include "membership/waiting.h"
 
 namespace farlist {
 namespace {
@@ -89,11 +90,11 @@ bool leave_to_its_heir(ClusterDirectory& directory, const NodeInfo& node) {
          wait_until(kTimeToTakeOver, has_passed, RollCall::kCallPeriod);
 }
 
-}  // namespace
-
+// Gives the homes that need the node, and show no current copy elsewhere.
 // That a home's other nodes answer is not enough, since one that has been started again has
 // nothing. They are probed past their gates: they may lack their leases for want of this very node.
-Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, NodeId id) {
+Answer<std::vector<Placement>> homes_resting_on(ClusterDirectory& directory, Ledgers& ledgers,
+                                                NodeId id) {
   const Answer<std::vector<Placement>> placements = directory.placements();
   FARLIST_TRY(placements);
   const Answer<std::vector<NodeInfo>> nodes = directory.nodes();
@@ -112,16 +113,61 @@ Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, 
     if (!word) others.erase(other);
     return FenceKey(word.value_or(0));
   };
-  size_t homes = 0;
+  std::vector<Placement> homes;
   for (size_t home = 0; home < placements->size(); ++home) {
     const Route record{static_cast<HomeId>(home), (*placements)[home]};
-    if (record.at.needs(id) && !has_current_copy({record, record, key_at})) ++homes;
+    if (record.at.needs(id) && !has_current_copy({record, record, key_at}))
+      homes.push_back(record.at);
   }
-  if (homes == 0) return {};
+  return homes;
+}
+
+// Fails if a node that waits with its log has a copy of one of these homes. No option overrides it.
+Answer<void> require_no_waiter(ClusterDirectory& directory, NodeId id,
+                               std::span<const Placement> homes) {
+  const auto has_a_copy = [&](NodeId node, const Wait& wait) {
+    const NodeInfo record = directory.node(node).value_or(NodeInfo());
+    return record.incarnation == wait.incarnation && !record.ended &&
+           std::ranges::any_of(homes, [&](const Placement& at) { return at.needs(node); });
+  };
+  const Answer<Waiters> waiters = Waiters::survey(directory.store(), has_a_copy);
+  FARLIST_TRY(waiters);
+  if (waiters->empty()) return {};
+  return failure(
+      "{} homes of node {} have no other copy that serves, but need not be lost. {}. Nothing "
+      "changed",
+      homes.size(), id, waiters->describe());
+}
+
+// For an operator who gives data up.
+Answer<void> require_no_way_back(ClusterDirectory& directory, Ledgers& ledgers,
+                                 const NodeInfo& node) {
+  if (!node.is_durable) return {};
+  return homes_resting_on(directory, ledgers, node.id).and_then([&](const auto& homes) {
+    return require_no_waiter(directory, node.id, homes);
+  });
+}
+
+}  // namespace
+
+Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, NodeId id) {
+  const Answer<std::vector<Placement>> homes = homes_resting_on(directory, ledgers, id);
+  FARLIST_TRY(homes);
+  if (homes->empty()) return {};
+  if (directory.node(id).map(&NodeInfo::is_durable) == true) {
+    FARLIST_TRY(require_no_waiter(directory, id, *homes));
+    return failure(
+        "node {} may have the last current copy of {} homes. Start, wake or reconnect it, and "
+        "every "
+        "other node that is down. Nothing changed. Only if their disks are gone, add "
+        "--give-up-data, "
+        "which loses those homes' entries",
+        id, homes->size());
+  }
   return failure(
       "node {} may have the last current copy of {} homes. If it is only paused or cut off, wake "
       "or reconnect it. Nothing changed. To lose those homes' entries, add --give-up-data",
-      id, homes);
+      id, homes->size());
 }
 
 Answer<Coroner> open_coroner(const std::string& cluster, const std::string& secret_file) {
@@ -148,7 +194,7 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
   // unnoticed. Only a cluster with leases gets that far.
   const CheckGrounds check_grounds = [&]() -> Answer<void> {
     FARLIST_TRY(coroner.check_silent(node));
-    if (how.gives_up_data) return {};
+    if (how.gives_up_data) return require_no_way_back(directory, *coroner.ledgers(), node);
     return require_dispensable(directory, *coroner.ledgers(), id);
   };
   if (const Fate fate = coroner.fate_of(node);
@@ -181,6 +227,8 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
     if (coroner.fate_of(node).kind != Fate::kEnded)
       FARLIST_TRY(require_dispensable(directory, *ledgers, id));
   }
+  if (ledgers != nullptr && gives_up_data)
+    FARLIST_TRY(require_no_way_back(directory, *ledgers, node));
   Answer<void> ended = coroner.bring_to_an_end(node, for_good, check_grounds, etcd, said);
   if (ended || ledgers == nullptr) return ended;
   if (gives_up_data && leave_to_its_heir(directory, node)) return {};

@@ -234,8 +234,9 @@ Fate Coroner::fate_of(const NodeInfo& process, const std::optional<Heir>& heir) 
   if (may_be_a_copy && !may_give_up_copies(process)) {
     return {Fate::kUnknown,
             fmt::format(
-                "this machine may be a copy of one where it lives on, and a home may need it. To "
-                "lose such homes' entries, run `farlist retire --node {} --give-up-data`",
+                "this machine may be a copy of one where it lives on, and a home may need it. If "
+                "so, wake or reconnect that one. Otherwise, to lose such homes' entries, run "
+                "`farlist retire --node {} --give-up-data`",
                 process.id)};
   }
   return {.kind = Fate::kEnded,

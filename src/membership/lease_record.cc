@@ -73,13 +73,17 @@ Answer<Enrolment> Enrolment::of(ClusterDirectory& directory, const NodeInfo& pro
   return Enrolment{{process.incarnation, first, {}, held->version}, /*is_new=*/true};
 }
 
-Answer<SeatNews> look_up(Directory& directory, const Seats& seats) {
-  std::vector<NodeId> ids;
-  for (const Seat& seat : seats) ids.push_back(seat.node);
+Answer<SeatNews> look_up(ClusterDirectory& directory, const Seats& seats) {
+  std::vector<std::string> keys;
+  for (const Seat& seat : seats) keys.push_back(records::node_key(seat.node));
+  const Answer<std::vector<Record>> held = directory.store().get_each(keys);
+  FARLIST_TRY(held);
   std::vector<NodeInfo> nodes;
-  for (const Answer<NodeInfo>& node : directory.node_each(ids)) {
-    FARLIST_TRY(node);
-    nodes.push_back(*node);
+  for (const Record& record : *held) {
+    if (record.version == 0) continue;
+    const Answer<Registration> one = records::decode_registration(record);
+    FARLIST_TRY(one);
+    nodes.push_back(one->node);
   }
   return SeatNews::of(seats, nodes);
 }

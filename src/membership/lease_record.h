@@ -104,8 +104,8 @@ struct Enrolment {
   static Answer<Enrolment> of(ClusterDirectory& directory, const NodeInfo& process);
 };
 
-// Fails unless the directory answers for all of them.
-Answer<SeatNews> look_up(Directory& directory, const Seats& seats);
+// A seat without a record, as `recover` may leave one, is only silent.
+Answer<SeatNews> look_up(ClusterDirectory& directory, const Seats& seats);
 
 // A lease's request for the record's vote. It blocks, so it runs beside the lease.
 struct RecordVisit {

@@ -17,28 +17,22 @@ Answer<NodeInfo> record_in(ClusterDirectory& directory, NodeId id) {
       [](const std::optional<Registration>& held) { return held ? held->node : NodeInfo(); });
 }
 
-// Gives those in favour, or nothing if one objects. All that answer in time are heard, and not only
-// a quorum, since their disks may be old too.
-std::optional<Seats> ask_witnesses(const Resumer& resumer, Beat beat, const Seats& witnesses,
-                                   Ledgers& ledgers) {
-  const Seats moved = resumer.whereabouts ? resumer.whereabouts(witnesses) : Seats();
-  const uint32_t round = ledgers.begin_round();
-  for (const Seat& witness : witnesses) ledgers.read_vote(witness, resumer.self.id);
-  for (const Seat& witness : moved) ledgers.read_vote(witness, resumer.self.id);
+// What the witnesses say of a disk.
+struct Poll {
+  bool is_objected_to = false;
   Seats in_favour;
-  const Nanos until = ledgers.now() + kTimeToShowAVote;
-  while (ledgers.awaits_reply() && ledgers.now() < until) {
-    for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
-      if (reply.round != round || !reply.found) continue;
-      if (beat.is_outrun_by(*reply.found)) return std::nullopt;
-      if (reply.found_stamp > beat.stamp_of(resumer.stamp)) return std::nullopt;
-      in_favour.push_back(reply.seat);
-    }
-  }
-  return in_favour;
-}
+  std::string refusal;  // By one that runs, with another secret.
 
-tl::unexpected<std::string> too_few_answer(const Seats& missing) {
+  // The operator's word is for witnesses that are gone, so it does not stand in for one that runs.
+  Answer<Standing> verdict(bool is_carried, const Seats& missing, bool has_operators_word) const;
+};
+
+Answer<Standing> Poll::verdict(bool is_carried, const Seats& missing,
+                               bool has_operators_word) const {
+  if (is_objected_to) return Standing::kOutrun;
+  if (is_carried) return Standing::kCurrent;
+  if (!refusal.empty()) return failure("{}. Give all nodes the same secret", refusal);
+  if (has_operators_word) return Standing::kCurrent;
   std::vector<NodeId> ids;
   for (const Seat& witness : missing) ids.push_back(witness.node);
   if (ids.empty()) return failure("it had no witnesses. See --trust-disk in `farlist node --help`");
@@ -46,6 +40,32 @@ tl::unexpected<std::string> too_few_answer(const Seats& missing) {
       "too few of its witnesses answer. Start nodes {}. If their disks are gone, see --trust-disk "
       "in `farlist node --help`",
       fmt::join(ids, ", "));
+}
+
+// All that answer in time are heard, and not only a quorum, since their disks may be old too.
+Poll ask_witnesses(const Resumer& resumer, Beat beat, const Seats& witnesses, Ledgers& ledgers) {
+  const Seats moved = resumer.whereabouts ? resumer.whereabouts(witnesses) : Seats();
+  const uint32_t round = ledgers.begin_round();
+  for (const Seat& witness : witnesses) ledgers.read_vote(witness, resumer.self.id);
+  for (const Seat& witness : moved) ledgers.read_vote(witness, resumer.self.id);
+  Poll poll;
+  const Nanos until = ledgers.now() + kTimeToShowAVote;
+  while (ledgers.awaits_reply() && ledgers.now() < until) {
+    for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
+      if (reply.round != round) continue;
+      if (!reply.found) {
+        const std::optional<fabric::Refusal> refusal = ledgers.refusal(reply.seat);
+        if (!refusal || !fabric::is_about_secret(*refusal)) continue;
+        poll.refusal = fmt::format("its witness, node {}, runs at {}, but {}", reply.seat.node,
+                                   reply.seat.peer.endpoint, fabric::tell_caller(*refusal));
+        continue;
+      }
+      if (beat.is_outrun_by(*reply.found)) return {.is_objected_to = true};
+      if (reply.found_stamp > beat.stamp_of(resumer.stamp)) return {.is_objected_to = true};
+      poll.in_favour.push_back(reply.seat);
+    }
+  }
+  return poll;
 }
 
 // Nothing unless it is this process's, and is hearsay.
@@ -85,17 +105,15 @@ Answer<Standing> Resumer::find_standing(ClusterDirectory& unvouched, ClusterDire
     FARLIST_TRY(settled);
     return settled->value_or(Standing::kUnknown);
   }
-  const std::optional<Seats> in_favour = ask_witnesses(*this, own, term->witnesses, ledgers);
-  if (!in_favour) return Standing::kOutrun;
-  if (term->is_quorum(*in_favour) || has_operators_word) return Standing::kCurrent;
-  return too_few_answer(term->missing_from(*in_favour));
+  const Poll poll = ask_witnesses(*this, own, term->witnesses, ledgers);
+  const bool is_carried = term->is_quorum(poll.in_favour);
+  return poll.verdict(is_carried, term->missing_from(poll.in_favour), has_operators_word);
 }
 
 Answer<Standing> Resumer::find_standing_alone(Ledgers& ledgers) const {
-  const std::optional<Seats> in_favour = ask_witnesses(*this, beat, electorate.all(), ledgers);
-  if (!in_favour) return Standing::kOutrun;
-  if (electorate.is_met_by(*in_favour) || has_operators_word) return Standing::kCurrent;
-  return too_few_answer(without(electorate.all(), *in_favour));
+  const Poll poll = ask_witnesses(*this, beat, electorate.all(), ledgers);
+  return poll.verdict(electorate.is_met_by(poll.in_favour),
+                      without(electorate.all(), poll.in_favour), has_operators_word);
 }
 
 LeaseRecord Resumer::lease() const {

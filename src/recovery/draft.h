@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "membership/waiting.h"
 #include "recovery/reports.h"
 
 namespace farlist::recovery {
@@ -19,6 +20,9 @@ class Draft {
 
   Answer<void> collect_reports(Report& all) {
     return recovery::collect_reports(*store_, request_, all);
+  }
+  Answer<Waiters> survey_waiters(const Waiters::Filter& of_interest) {
+    return Waiters::survey(*store_, of_interest);
   }
   Answer<void> check_not_overtaken();
 

@@ -67,7 +67,7 @@ Answer<void> complete_directory(Draft& draft, const SalvagedHomes& homes) {
 
 Answer<void> HomeRecovery::rehearse() {
   Answer<void> verdict;
-  for (int looks = 0; looks < kLooksBeforeRefusing && !parts_.options.gives_up_data; ++looks) {
+  for (int looks = 0; looks < kLooksBeforeRefusing && !parts_.members.may_give_up_data(); ++looks) {
     const Answer<std::optional<Findings>> findings = look(parts_.report.latest, Wait::kForAll);
     FARLIST_TRY(findings);
     const std::optional<Findings>& found = *findings;
@@ -97,7 +97,7 @@ Answer<Summary> HomeRecovery::run() {
     if (const Answer<void> safe = check_safe(plans); !safe) {
       obstacle = safe.error();
       if (++refusals < kLooksBeforeRefusing) continue;
-      if (!parts_.options.gives_up_data || has_retired_) return tl::unexpected(safe.error());
+      if (!parts_.members.may_give_up_data() || has_retired_) return tl::unexpected(safe.error());
       FARLIST_TRY(retire_the_silent());
       refusals = 0;
       until = monotonic_now() + kPatience;  // Some may have lacked their leases for want of this.
@@ -184,21 +184,26 @@ Answer<NodeFinding> HomeRecovery::recall(const NodeInfo& node) const {
 
 Answer<void> HomeRecovery::check_safe(const std::vector<HomePlan>& plans) const {
   if (const std::string homes = name_homes(plans, Outcome::kNeedsSilent); !homes.empty()) {
-    return failure(
-        "the current copies of the homes {} may be on machines that do not answer: {}. If those "
-        "are paused or cut off, wake or reconnect them, and run this again. If they have rebooted "
-        "or are gone, --give-up-data retires their last processes, and leaves those homes unproven "
-        "or lost",
-        homes, silent_machines());
+    return failure("the current copies of the homes {} may be on machines that do not answer. {}",
+                   homes,
+                   parts_.members.advise(silent_machines(),
+                                         "--give-up-data retires their last processes, and leaves "
+                                         "those homes unproven or lost"));
   }
   const std::string homes = name_homes(plans, Outcome::kLeftNoCopy);
-  if (homes.empty() || parts_.options.gives_up_data) return {};
-  return failure("no node has a copy of the homes {}. --give-up-data records them as lost", homes);
+  if (homes.empty() || parts_.members.may_give_up_data()) return {};
+  const Waiters& waiters = parts_.members.waiters();
+  return failure("no node that answers has a copy of the homes {}. {}", homes,
+                 waiters.empty() ? "--give-up-data records them as lost" : waiters.describe());
 }
 
 // A node whose ledger answers is spared, even if it shows no keys. It may only lack its lease.
 Answer<void> HomeRecovery::retire_the_silent() {
   FARLIST_CHECK(parts_.options.gives_up_data);
+  FARLIST_TRY(parts_.members.look_for_waiters());  // Some may have been started meanwhile.
+  if (const Waiters& waiters = parts_.members.waiters(); !waiters.empty()) {
+    return failure("no node is retired while one waits. {}", waiters.describe());
+  }
   if (std::exchange(has_retired_, true)) return {};
   Answer<Coroner> coroner = Coroner::open(parts_.options.cluster, parts_.options.secret_file);
   FARLIST_TRY(coroner);
@@ -217,12 +222,10 @@ std::string HomeRecovery::silent_machines() const {
 }
 
 Answer<void> HomeRecovery::give_up_fallbacks() {
-  if (!parts_.options.gives_up_data) {
+  if (!parts_.members.may_give_up_data()) {
     return failure(
-        "the homes have too many entries to serve alone while these machines may only be paused: "
-        "{}. If so, wake or reconnect them, and run this again. If they have rebooted or are gone, "
-        "--give-up-data retires their last processes",
-        silent_machines());
+        "the homes have too many entries to serve alone while machines may only be paused. {}",
+        parts_.members.advise(silent_machines(), "--give-up-data retires their last processes"));
   }
   FARLIST_TRY(retire_the_silent());
   for (auto& [id, home] : done_) {
@@ -236,8 +239,10 @@ Answer<void> HomeRecovery::give_up_fallbacks() {
 
 Answer<Summary> HomeRecovery::record() {
   if (!silent_.empty() && !transcripts_fit(done_)) FARLIST_TRY(give_up_fallbacks());
-  Summary summary{
-      .result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
+  Summary summary{.result = Summary::Result::kRebuilt,
+                  .homes = done_.size(),
+                  .silent = silent_machines(),
+                  .waiting = parts_.members.waiters().describe()};
   for (const auto& [id, home] : done_) {
     const Placement& at = home.route.at;
     summary.lost += static_cast<size_t>(at.lost());

@@ -24,7 +24,7 @@ class HomeRecovery {
   struct Parts {
     const Options& options;
     const Report& report;
-    const Members& members;
+    Members& members;
     Draft& draft;
     Engine& engine;
   };

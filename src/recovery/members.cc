@@ -136,6 +136,31 @@ std::vector<NodeInfo> Members::silent() const {
   return found;
 }
 
+Answer<void> Members::look_for_waiters() {
+  const auto is_of_interest = [this](NodeId id, const Wait& wait) {
+    const auto is_retired = [&](const Registration& one) {
+      return one.node.ended && one.node.incarnation == wait.incarnation;
+    };
+    return wait.cluster == ledgers_.cluster() && !answers(id) &&
+           std::ranges::none_of(nodes_, is_retired);
+  };
+  return draft_.survey_waiters(is_of_interest).map([this](Waiters found) {
+    waiters_ = std::move(found);
+  });
+}
+
+bool Members::is_durable() const {
+  return std::ranges::any_of(nodes_, [](const Registration& one) { return one.node.is_durable; });
+}
+
+std::string Members::advise(const std::string& machines, std::string_view effect) const {
+  if (!waiters_.empty()) return waiters_.describe() + ". See to that, and run this again";
+  return fmt::format(
+      "{} or reconnect {}, and run this again. {}, {}", is_durable() ? "Start, wake" : "Wake",
+      machines, is_durable() ? "Only if their disks are gone" : "If they have rebooted or are gone",
+      effect);
+}
+
 Answer<void> Members::rehearse() {
   FARLIST_TRY(learn_of_later_processes());
   return check_enough(answering_);
@@ -163,23 +188,17 @@ bool Members::can_fence_the_silent(const Seats& present) const {
 Answer<void> Members::check_enough(const Seats& present) const {
   if (carry_the_council(present)) return {};
   const bool can_retire = can_fence_the_silent(present) && present.size() == answering_.size();
-  if (can_retire && gives_up_data_) return {};
+  if (can_retire && may_give_up_data()) return {};
   const Seats accounted_for = either_of(present, ended_among(council_.members()));
   std::set<std::string> machines;
   for (const Seat& seat : council_.members()) {
     if (!includes(accounted_for, seat.ledger)) machines.insert(seat.peer.machine);
   }
-  if (!can_retire &&
-      std::ranges::any_of(nodes_, [](const auto& one) { return one.node.is_durable; })) {
-    return failure("too few machines answer. Start, wake or reconnect {}",
-                   fmt::join(machines, ", "));
-  }
-  return failure(
-      "too few machines answer. Wake or reconnect {}, unless they have rebooted or are gone. In "
-      "that case {}",
-      fmt::join(machines, ", "),
-      can_retire ? "--give-up-data retires their last processes"
-                 : "the directory cannot be rebuilt");
+  const std::string_view effect = can_retire     ? "--give-up-data retires their last processes"
+                                  : is_durable() ? "restore a dump into a new cluster"
+                                                 : "the directory cannot be rebuilt";
+  return failure("too few machines answer. {}",
+                 advise(fmt::format("{}", fmt::join(machines, ", ")), effect));
 }
 
 // The reports may be out of date, and a process exits once its record names another.
@@ -228,11 +247,10 @@ Answer<bool> Members::learn_of_later_process(const NodeInfo& node, const Records
     return true;
   }
   // A process that was remembered before it had a lease has made those beats itself.
-  if (known.incarnation != node.incarnation || gives_up_data_) return false;
+  if (known.incarnation != node.incarnation || may_give_up_data()) return false;
   return failure(
-      "node {} has had a later process than the others remember, which may hold copies. Wake or "
-      "reconnect {}, and run this again. If that is gone for good, add --give-up-data",
-      node.id, node.machine);
+      "node {} has had a later process than the others remember, which may hold copies. {}",
+      node.id, advise(node.machine, "add --give-up-data"));
 }
 
 // Gives every ledger a mark that no state has: the last count of the generation before the new one,

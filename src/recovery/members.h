@@ -22,6 +22,13 @@ class Members {
   std::vector<NodeId> unreported() const;
   // Those that may live, and do not answer. Witnesses are among them.
   std::vector<NodeInfo> silent() const;
+  // Finds those of the silent that have their logs, and only wait (membership/waiting.h).
+  Answer<void> look_for_waiters();
+  const Waiters& waiters() const { return waiters_; }
+  // The operator's word does not count while a node waits, since its log may have what is missing.
+  bool may_give_up_data() const { return gives_up_data_ && waiters_.empty(); }
+  // What an operator can do about silent `machines`. --give-up-data would have this `effect`.
+  std::string advise(const std::string& machines, std::string_view effect) const;
   bool carry_the_council() const { return carry_the_council(answering_); }
   // Whether any node may have been absent without a chronicler's knowing of it (chronicle.h).
   bool may_have_missed_a_call() const { return may_have_missed_a_call_; }
@@ -34,6 +41,7 @@ class Members {
 
  private:
   bool show_unfollowed_writes(const Ledgers::Words& marks) const;
+  bool is_durable() const;
   Seats ended_among(const Seats& seats) const;
   bool carry_the_council(const Seats& present) const;
   bool can_fence_the_silent(const Seats& present) const;
@@ -52,6 +60,7 @@ class Members {
   std::vector<Registration> nodes_;
   Council council_;
   Seats answering_;
+  Waiters waiters_;
   bool may_have_missed_a_call_ = false;
 };
 

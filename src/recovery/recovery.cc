@@ -143,7 +143,9 @@ struct Run {
 
 Answer<Summary> confirm_current(const Members& members) {
   const std::vector<NodeId> unreported = members.unreported();
-  if (unreported.empty()) return Summary{.result = Summary::Result::kWasCurrent};
+  if (unreported.empty()) {
+    return Summary{.result = Summary::Result::kWasCurrent, .waiting = members.waiters().describe()};
+  }
   return failure(
       "the nodes {} are running, but have not confirmed that they believe this etcd. Check that "
       "they reach it, and run this again. {}",
@@ -176,6 +178,11 @@ Answer<Summary> recover_from_nodes(const Options& options, const Location& locat
   FARLIST_TRY(report);
   if (report->own_leases.empty()) {
     const Answer<void> believed = check_believed(location, options, *report);
+    const Answer<Waiters> waiters = draft.survey_waiters([](NodeId, const Wait&) { return true; });
+    if (waiters && !waiters->empty()) {
+      return failure("no node has reported. {}. {}. {}", waiters->describe(), kAfterAPowerCut,
+                     kUnchanged);
+    }
     return failure(
         "no node has reported to this etcd under this name{}. Check the URL and the secret. The "
         "nodes must be running, on TCP, with the same URL. {}. {}",
@@ -190,6 +197,7 @@ Answer<Summary> recover_from_nodes(const Options& options, const Location& locat
   FARLIST_TRY(ledgers);
   Members members(*report, **ledgers, draft, options.gives_up_data);
   FARLIST_TRY(with_note(gather_from_stragglers(draft, *report, members), kUnchanged));
+  FARLIST_TRY(with_note(members.look_for_waiters(), kUnchanged));
   Answer<Summary> summary =
       rebuild_unless_current({options, location, *secret, *settings, draft, *report, members});
   const bool may_be_in_doubt = settings->is_durable && !members.silent().empty();

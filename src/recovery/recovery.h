@@ -40,7 +40,8 @@ struct Summary {
   size_t alone = 0;
   size_t unproven = 0;
   size_t lost = 0;
-  std::string silent;  // The machines, for people.
+  std::string silent;   // The machines, for people.
+  std::string waiting;  // Sentences about those of their nodes that only wait.
 };
 
 Answer<Summary> recover(const Options& options);

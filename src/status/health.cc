@@ -20,12 +20,19 @@ class Diagnosis {
       return;
     }
     const ClusterStatus& status = *vitals.cluster;
-    if (status.phase != Phase()) add(kFailing, "closed", "Calls fail: {}", status.phase.explain());
+    judge_phase(status);
     judge_views_of_etcd(status);
     judge_homes(status);
     if (status.quorums) judge_quorums(*status.quorums);
-    for (const NodeStatus& node : status.nodes) judge_node(node, status.quorums);
-    for (const NodeStatus& witness : status.witnesses) judge_node(witness, status.quorums);
+    for (const auto& [node, reason] : status.waiters.reasons) {
+      add(kAtRisk, "node_waits", "Node {} has its log, and waits: {}", node, reason);
+    }
+    for (const auto* group : {&status.nodes, &status.witnesses}) {
+      for (const NodeStatus& node : *group) {
+        if (!status.waiters.reasons.contains(node.registration.node.id))
+          judge_node(node, status.quorums);
+      }
+    }
     judge_janitors(status.janitors);
   }
 
@@ -40,6 +47,16 @@ class Diagnosis {
   template <typename... Args>
   void add(Health level, std::string_view code, fmt::format_string<Args...> text, Args&&... args) {
     problems_.push_back({level, code, fmt::format(text, std::forward<Args>(args)...) + '.'});
+  }
+
+  // The way out of a phase may give the lists up, and an old etcd may be in one that has ended.
+  void judge_phase(const ClusterStatus& status) {
+    if (status.phase == Phase()) return;
+    const bool is_confirmed =
+        !status.may_be_more_than_it_seems() && (!status.quorums || status.quorums->has_council);
+    add(kFailing, "closed", "Calls fail: {}",
+        is_confirmed ? status.phase.explain()
+                     : "etcd says that the cluster is closed, which its nodes have not confirmed");
   }
 
   void judge_homes(const ClusterStatus& status) {

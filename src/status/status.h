@@ -11,6 +11,7 @@
 #include "directory/cluster_directory.h"
 #include "fabric/refusal.h"
 #include "membership/quorums.h"
+#include "membership/waiting.h"
 
 namespace farlist {
 
@@ -64,6 +65,10 @@ struct ClusterStatus {
   // Without a council nobody can say whether etcd is current. These nodes suggest that it is not:
   // other processes answer at their addresses than etcd knows of.
   std::vector<NodeId> nodes_ahead_of_etcd() const;
+  // Whether some nodes may have more than etcd's records show. No advice may then go by those.
+  bool may_be_more_than_it_seems() const {
+    return !nodes_refusing_etcd.empty() || !nodes_ahead_of_etcd().empty() || !waiters.empty();
+  }
 
   std::vector<NodeStatus> nodes;
   std::vector<NodeStatus> witnesses;  // The nodes that hold no lists.
@@ -92,6 +97,7 @@ struct ClusterStatus {
   // `StatusReader::read` leaves these to `Vitals::take`.
   bool etcd_has_no_vote_to_spare = false;
   std::vector<JanitorStatus> janitors;
+  Waiters waiters;
   Phase phase;
   bool is_durable = false;
 };

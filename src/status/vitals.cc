@@ -1,10 +1,29 @@
 #include "base/thread.h"
+#include "directory/location.h"
 #include "inspect/observer.h"
 #include "local/local_cluster.h"
 #include "status/health.h"
 
 namespace farlist {
 namespace {
+
+// Nothing if no node is down.
+Answer<Waiters> survey_waiters(const std::string& cluster, fabric::ClusterId id,
+                               const ClusterStatus& status) {
+  std::vector<NodeStatus> all = status.nodes;
+  all.insert(all.end(), status.witnesses.begin(), status.witnesses.end());
+  if (std::ranges::none_of(all, &NodeStatus::is_missing)) return {};
+  const auto is_of_interest = [&](NodeId node, const Wait& wait) {
+    return wait.cluster == id && std::ranges::none_of(all, [&](const NodeStatus& one) {
+             const NodeInfo& record = one.registration.node;
+             return record.id == node &&
+                    (one.up || (record.ended && record.incarnation == wait.incarnation));
+           });
+  };
+  return open_directory(cluster, "", Heed::kNothing).and_then([&](const auto& directory) {
+    return Waiters::survey(directory->store(), is_of_interest);
+  });
+}
 
 Answer<ClusterStatus> read_with_janitors(const std::string& cluster, const std::string& secret_file,
                                          StatusDepth depth) {
@@ -27,6 +46,11 @@ Answer<ClusterStatus> read_with_janitors(const std::string& cluster, const std::
   FARLIST_TRY(status);
   status->phase = settings.phase;
   status->is_durable = settings.is_durable;
+  if (settings.is_durable) {
+    Answer<Waiters> waiters = survey_waiters(cluster, settings.cluster_id, *status);
+    FARLIST_TRY(waiters);
+    status->waiters = std::move(*waiters);
+  }
   for (std::vector<NodeStatus>* group : {&status->nodes, &status->witnesses}) {
     for (NodeStatus& one : *group) {
       const auto trouble = troubles.find(one.registration.node.id);
