@@ -103,6 +103,9 @@ Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is
   const HeldSecret held(options.secret_file, *secret);
   Tombstone tombstone(options.cluster, settings->cluster_id);
   const StopSignals stop;
+  Answer<std::jthread> limit;
+  if (!options.data_dir.empty()) limit = end_process_on_a_signal();
+  FARLIST_TRY(limit);
   const auto directory = open_directory(options.cluster, options.secret_file);
   FARLIST_TRY(directory);
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
@@ -119,6 +122,7 @@ Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is
   Departure departure(
       {options.cluster, options.secret_file, (*node)->cluster_id(), (*node)->info()}, stop,
       readiness);
+  limit = {};
   FARLIST_TRY(departure.start());
   FARLIST_TRY((*node)->run(**directory, departure));
   if (departure.close() == Departure::Signalled::kNo) return Afterwards::kAwaitNextCluster;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include "base/decimal.h"
 
@@ -25,7 +26,7 @@ std::string printable(std::string_view text) {
 Answer<void> DiskTrouble::put(Store& store, NodeId node) const {
   Answer<Record> record = store.get(fmt::format("{}{}", kDisksPrefix, node));
   FARLIST_TRY(record);
-  record->value = fmt::format("{}\t{}", at, printable(text));
+  record->value = fmt::format("{}\t{}{}", at, printable(text), lacks_room ? "\tfull" : "");
   return store.put_untraced(*record);
 }
 
@@ -34,13 +35,12 @@ Answer<std::map<NodeId, DiskTrouble>> DiskTrouble::list(Store& store) {
   FARLIST_TRY(records);
   std::map<NodeId, DiskTrouble> troubles;
   for (const Record& record : *records) {
-    const std::string_view value = record.value;
-    const size_t tab = value.find('\t');
+    const std::vector<std::string> fields = absl::StrSplit(record.value, '\t');
     NodeId node = 0;
     UnixTime at = 0;
-    if (tab != std::string_view::npos && parse_decimal(value.substr(0, tab), at) &&
+    if (fields.size() >= 2 && parse_decimal(fields[0], at) &&
         parse_decimal(std::string_view(record.key).substr(kDisksPrefix.size()), node)) {
-      troubles[node] = {at, printable(value.substr(tab + 1))};
+      troubles[node] = {at, printable(fields[1]), fields.size() > 2};
     }
   }
   return troubles;

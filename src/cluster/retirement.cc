@@ -135,7 +135,7 @@ Answer<void> require_no_waiter(ClusterDirectory& directory, NodeId id,
   if (waiters->empty()) return {};
   return failure(
       "{} homes of node {} have no other copy that serves, but need not be lost. {}. Nothing "
-      "changed",
+      "changed. If that cannot be mended, stop such nodes first",
       homes.size(), id, waiters->describe());
 }
 

@@ -1,5 +1,7 @@
 #include "disk/data_folder.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "disk/reader.h"
@@ -7,8 +9,10 @@
 namespace farlist::disk {
 namespace {
 
+constexpr uint64_t kBytesAtOnce = uint64_t{8} << 20;
+
 Answer<void> fill_with_zeros(File& file, const std::function<bool()>& is_cancelled) {
-  const Blocks zeros(std::min(file.size(), uint64_t{8} << 20));
+  const Blocks zeros(std::min(file.size(), kBytesAtOnce));
   for (uint64_t at = 0; at < file.size(); at += zeros.bytes().size()) {
     if (is_cancelled()) return failure("interrupted");
     FARLIST_TRY(
@@ -51,6 +55,40 @@ Answer<void> install_draft(Drive& drive, const std::string& keep_as) {
 Answer<void> remove_log(Drive& drive) {
   FARLIST_TRY(drive.remove(kLogName));
   return drive.sync_names();
+}
+
+Answer<void> put_log_back(Drive& drive, File& removed) {
+  const Answer<std::unique_ptr<File>> copy = drive.create(kDraftName, removed.size());
+  FARLIST_TRY(copy);
+  const Blocks room(kBytesAtOnce);
+  for (uint64_t at = 0; at < removed.size(); at += kBytesAtOnce) {
+    const std::span<std::byte> piece =
+        room.bytes().first(std::min(kBytesAtOnce, removed.size() - at));
+    FARLIST_TRY(removed.read(at, piece).get());
+    FARLIST_TRY((*copy)->write(at, piece));
+  }
+  FARLIST_TRY((*copy)->sync());
+  return install_draft(drive, "");
+}
+
+Answer<Place> Place::of(std::filesystem::path path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) == 0) {
+    return Place(std::move(path),
+                 {status.st_dev, status.st_ino, static_cast<uint64_t>(status.st_size)});
+  }
+  if (errno == ENOENT) return Place(std::move(path), {});
+  return system_failure("cannot find {}", path.string());
+}
+
+Answer<void> Place::check() const {
+  const Answer<Place> now = of(path_);
+  FARLIST_TRY(now);
+  if (now->file_ == file_) return {};
+  return failure("{} {}, as by a late mount", path_.string(),
+                 !has_file()       ? "has appeared"
+                 : now->has_file() ? "has been replaced or hidden"
+                                   : "has been removed, moved or hidden");
 }
 
 }  // namespace farlist::disk

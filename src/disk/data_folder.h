@@ -3,12 +3,14 @@
 //   log         the node's memory and ledger (format.h). Its format is the folder's
 //   log.new     a *draft*, which nothing depends on
 //   log.old-*   an earlier log that might be of use to somebody. Only an operator removes it
-//   chronicle   what the node remembers of the directory (chronicle_file.h)
+//   chronicle*  what the node remembers of the directory (chronicle_file.h)
 //
 // W8: The log stays as it is until its successor is whole and synced. So a start that fails, or
 //     that had the wrong options, costs nothing.
 // W9: What a process has found is synced before anybody is told of it. The last one may have ended
 //     between a write and its sync.
+// W19: A group counts as synced only if the log's path still leads to that file afterwards. A mount
+//     may hide a folder, and anybody may move or remove it, while the open file goes on working.
 #pragma once
 
 #include <functional>
@@ -35,5 +37,29 @@ Answer<std::unique_ptr<File>> make_draft(Drive& drive, const Anchor& plan,
 // empty.
 Answer<void> install_draft(Drive& drive, const std::string& keep_as);
 Answer<void> remove_log(Drive& drive);
+// Makes a copy of a file that has been removed, and is still open, the log.
+Answer<void> put_log_back(Drive& drive, File& removed);
+
+// W19. What a path has led to, if anything. The file must be kept open, or another may get its
+// number.
+class Place {
+ public:
+  Place() = default;
+  static Answer<Place> of(std::filesystem::path path);
+
+  bool has_file() const { return file_ != Identity(); }
+  // The same file, after it has been renamed.
+  Place at(std::filesystem::path path) const { return {std::move(path), file_}; }
+  // Fails unless the path still leads there.
+  Answer<void> check() const;
+
+ private:
+  using Identity = std::array<uint64_t, 3>;  // Its device, its number and its size.
+
+  Place(std::filesystem::path path, Identity file) : path_(std::move(path)), file_(file) {}
+
+  std::filesystem::path path_;
+  Identity file_{};
+};
 
 }  // namespace farlist::disk

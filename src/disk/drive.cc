@@ -38,6 +38,10 @@ class HostFile final : public File {
     if (fdatasync(file_.get()) != 0) return system_failure("a sync has failed");
     return {};
   }
+  bool is_removed() const override {
+    struct stat status {};
+    return fstat(file_.get(), &status) == 0 && status.st_nlink == 0;
+  }
 
  private:
   template <typename Byte>

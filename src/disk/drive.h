@@ -54,6 +54,8 @@ class File {
   virtual Answer<void> write(uint64_t offset, std::span<const std::byte> bytes) = 0;
   // After a failure, no later success says anything about the writes before it.
   virtual Answer<void> sync() = 0;
+  // Whether it has no name left, and so ends with this object.
+  virtual bool is_removed() const { return false; }
 };
 
 class Drive {

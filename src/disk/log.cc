@@ -208,6 +208,7 @@ Answer<void> Log::write() {
 Answer<Log::Awaited> Log::sync() {
   FARLIST_CHECK(!has_failed_);  // W4
   FARLIST_TRY(unless_failed(file_->sync()));
+  if (anchor_.serial != 0) FARLIST_TRY(unless_failed(host_.check_found()));  // W19
   const bool is_news = header_.stamp != progress_.stamp || header_.beat != progress_.beat;
   progress_.pass(header_, anchor_);
   busy_since_ = kIdle;

@@ -44,6 +44,8 @@ class Log final : public fabric::Disk {
     virtual Nanos now() const = 0;
     // Called when `due` has risen, from any thread.
     virtual void wake_writer() = 0;
+    // Fails unless the next process would find the file (W19 of data_folder.h). For the writer.
+    virtual Answer<void> check_found() const { return {}; }
 
    protected:
     ~Host() = default;
@@ -83,6 +85,9 @@ class Log final : public fabric::Disk {
     bool by_server = false;
   };
   Answer<Awaited> sync();
+
+  // For when the writer has ended.
+  File& file() { return *file_; }
 
   // How long the writer has been busy with one group. For any thread.
   Nanos busy_for() const;

@@ -136,8 +136,8 @@ Answer<bool> is_vouched_for(Window& window, const Anchor& anchor, const Joint& h
 Answer<std::optional<Anchor>> read_anchor(File& file) {
   const Blocks block(kBlockBytes);
   std::optional<Anchor> latest;
-  for (size_t i = 0; i < kAnchors; ++i) {
-    if (!file.read(i * kBlockBytes, block.bytes()).get()) continue;
+  for (size_t i = 0; i < std::min(kAnchors, file.size() / kBlockBytes); ++i) {
+    FARLIST_TRY(file.read(i * kBlockBytes, block.bytes()).get());
     const Answer<std::optional<Anchor>> found = Anchor::decode(block.bytes());
     FARLIST_TRY(found);
     if (*found && (!latest || (*found)->serial > latest->serial)) latest = *found;
@@ -154,31 +154,35 @@ void Progress::pass(const GroupHeader& group, const Anchor& anchor) {
   if (head.toured >= last.toured + tour_words / kMilestonesInATour) milestones.push_back(head);
 }
 
-Answer<Replay> replay(File& file, const Anchor& anchor, Image image) {
+tl::expected<Replay, Unreadable> replay(File& file, const Anchor& anchor, Image image) {
+  const auto unreadable = [](const std::string& text) { return tl::unexpected(Unreadable{text}); };
+  const auto damaged = [](const std::string& text) {
+    return tl::unexpected(Unreadable{text, /*is_damaged=*/true});
+  };
   FARLIST_CHECK(image.shape() == anchor.shape);
   if (file.size() < kRingOffset || file.size() - kRingOffset < anchor.ring_bytes) {
-    return failure("the file has been cut short");
+    return damaged("the file has been cut short");
   }
   Window window(file, anchor);
   Replay replay{.progress = {.head = anchor.first}};
   const Joint& head = replay.progress.head;
   for (;;) {
     const Answer<Candidate> group = group_at(window, anchor, head.position);
-    FARLIST_TRY(group);
+    if (!group) return unreadable(group.error());
     if (group->header.begins_at != head) break;  // W3
     replay.has_torn_tail = !group->is_sound;
     if (replay.has_torn_tail) break;
     if (!apply_records(group->records, image)) {
-      return failure("group {} has a record that cannot be", head.group);
+      return damaged(fmt::format("group {} has a record that cannot be", head.group));
     }
     replay.progress.pass(group->header, anchor);
   }
   const Answer<bool> was_synced =
       head.group <= anchor.least ? true : is_vouched_for(window, anchor, head);
-  FARLIST_TRY(was_synced);
+  if (!was_synced) return unreadable(was_synced.error());
   if (!*was_synced) return replay;
-  return failure("group {}, at byte {}, is not as it was written", head.group,
-                 kRingOffset + head.position % anchor.ring_bytes);
+  return damaged(fmt::format("group {}, at byte {}, is not as it was written", head.group,
+                             kRingOffset + head.position % anchor.ring_bytes));
 }
 
 }  // namespace farlist::disk

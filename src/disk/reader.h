@@ -9,7 +9,7 @@
 
 namespace farlist::disk {
 
-// Nothing if neither is sound. Fails if the file is of a later format.
+// Nothing if neither is sound. Fails if a read does, or if the file is of a later format.
 Answer<std::optional<Anchor>> read_anchor(File& file);
 
 // How far a log has come.
@@ -30,8 +30,14 @@ struct Replay {
   bool has_torn_tail = false;
 };
 
-// Requires an image of zeros, of the anchor's shape. Fails with what is damaged, and the image is
-// then of no use.
-Answer<Replay> replay(File& file, const Anchor& anchor, Image image);
+// Why a log could not be replayed.
+struct Unreadable {
+  std::string text;
+  // Its bytes are not as they were written. Otherwise a read has failed, and the next may not.
+  bool is_damaged = false;
+};
+
+// Requires an image of zeros, of the anchor's shape. After a failure the image is of no use.
+tl::expected<Replay, Unreadable> replay(File& file, const Anchor& anchor, Image image);
 
 }  // namespace farlist::disk

@@ -14,8 +14,9 @@ Scribe::~Scribe() {
   thread_.join();
 }
 
-Answer<void> Scribe::start() {
+Answer<void> Scribe::start(const Place& place) {
   if (thread_.joinable()) return {};
+  place_ = place;
   Answer<std::thread> thread = start_thread([this] {
     Answer<void> outcome = write_groups();
     const std::scoped_lock lock(mutex_);

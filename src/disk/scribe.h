@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "disk/data_folder.h"
 #include "disk/log.h"
 #include "fabric/host_gate.h"
 
@@ -22,20 +23,22 @@ class Scribe final : private Log::Host {
   ~Scribe();
 
   Log& log() { return log_; }
-  // Until then it writes nothing. It may be repeated.
-  Answer<void> start();
+  // Until then it writes nothing. It may be repeated. `place` is that of the log's file.
+  Answer<void> start(const Place& place);
   // Fails once the drive has. The thread has then ended (W4).
   Answer<void> check() const;
 
  private:
   Nanos now() const override { return monotonic_now(); }
   void wake_writer() override;
+  Answer<void> check_found() const override { return place_.check(); }
 
   bool await_work();
   Answer<void> write_groups();
 
   fabric::HostGate& gate_;
   Log log_;
+  Place place_;
   mutable std::mutex mutex_;  // For what follows.
   std::condition_variable wake_;
   bool is_stopping_ = false;

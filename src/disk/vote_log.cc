@@ -29,8 +29,8 @@ Answer<VoteLog::Found> VoteLog::read(File& log) {
   FARLIST_TRY(latest);
   const std::optional<Anchor>& anchor = *latest;
   if (!anchor || anchor->shape != image.shape()) return failure("it has no sound anchor");
-  const Answer<Replay> replayed = replay(log, *anchor, image);
-  FARLIST_TRY(replayed);
+  const auto replayed = replay(log, *anchor, image);
+  if (!replayed) return tl::unexpected(replayed.error().text);
   const std::span<const uint64_t> words = ledger->region(0);
   return Found{anchor->label, replayed->progress.beat, {words.begin(), words.end()}};
 }
@@ -48,9 +48,13 @@ Answer<void> VoteLog::start(const Label& label) {
       make_log(label).and_then([this] { return start_thread([this] { write_groups(); }); });
   if (writer) writer_ = std::move(*writer);
   if (writer) return {};
-  if (log_) FARLIST_TRY(remove_log(*drive_));
-  go_on_without();
-  return tl::unexpected(writer.error());
+  if (!log_ || remove_log(*drive_)) {
+    go_on_without();
+    return tl::unexpected(writer.error());
+  }
+  busy_since_ = INT64_MIN;  // W13. As beside a disk that has stalled for good, the beats go on.
+  wake_();
+  return failure("{}, and it has no say about etcd until it is restarted", writer.error());
 }
 
 Answer<void> VoteLog::make_log(const Label& label) {

@@ -8,7 +8,8 @@
 //      as by W6. No other reply waits. So a disk that stalls silences only the node's seat.
 // W12: Votes are saved with each beat. A beat waits for the disk, unless that has stalled. The log
 //      then falls behind the witnesses, and nobody will take it over.
-// W13: After a failure the node goes on without a log, once that is removed for good.
+// W13: After a failure the node goes on without a log, once that is removed for good. If it
+//      cannot be, the disk counts as stalled.
 #pragma once
 
 #include <condition_variable>

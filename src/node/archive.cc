@@ -7,8 +7,10 @@
 namespace farlist {
 
 std::optional<Archive::Found> Archive::read(const std::filesystem::path& folder) {
-  const std::optional<disk::ChronicleFile> file =
-      disk::ChronicleFile::decode(read_own_file(folder / disk::kChronicleName).value_or(""));
+  std::optional<disk::ChronicleFile> file;
+  for (const char* name : disk::kChronicleNames) {
+    if (!file) file = disk::ChronicleFile::decode(read_own_file(folder / name).value_or(""));
+  }
   if (!file) return std::nullopt;
   Answer<recovery::Report> memory = recovery::Report::decode(file->text);
   if (!memory) return std::nullopt;
@@ -23,10 +25,8 @@ void Archive::keep(disk::Drive& drive, fabric::Incarnation process,
   constexpr Nanos kPausePerByte = kMicrosecond;  // So it takes at most 1 MB/s of the drive.
   if (saving_.valid()) {
     if (saving_.wait_for(std::chrono::seconds(0)) == std::future_status::timeout) return;
-    if (const Answer<void> outcome = saving_.get(); !outcome) {
-      log::warn(warnings_, "What `recover` would need is not saved: {}.", outcome.error());
-      saved_.clear();
-    }
+    outcome_ = saving_.get();
+    if (!outcome_) saved_.clear();
   }
   if (memory.latest.empty() || monotonic_now() < due_at_) return;
   disk::ChronicleFile file{process, memory.encode()};
@@ -38,7 +38,7 @@ void Archive::keep(disk::Drive& drive, fabric::Incarnation process,
 Answer<void> Archive::discard(disk::Drive& drive) {
   saving_ = {};  // That waits for it.
   saved_.clear();
-  return drive.remove(disk::kChronicleName);
+  return disk::ChronicleFile::remove(drive);
 }
 
 }  // namespace farlist

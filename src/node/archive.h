@@ -6,7 +6,6 @@
 
 #include <future>
 
-#include "base/log.h"
 #include "disk/drive.h"
 #include "recovery/reports.h"
 
@@ -25,13 +24,15 @@ class Archive {
   // Saves it if it has changed. That is done on another thread, so a stalled drive holds nobody up.
   // The drive must outlive this.
   void keep(disk::Drive& drive, fabric::Incarnation process, const recovery::Report& memory);
+  // Of the latest try.
+  const Answer<void>& outcome() const { return outcome_; }
   Answer<void> discard(disk::Drive& drive);
 
  private:
   std::future<Answer<void>> saving_;
   std::string saved_;
   Nanos due_at_ = 0;
-  log::RateLimit warnings_;
+  Answer<void> outcome_;
 };
 
 }  // namespace farlist

@@ -17,6 +17,25 @@ constexpr std::chrono::seconds kTimeToRecord{2};
 
 }  // namespace
 
+void end_process_soon() {
+  static constexpr std::chrono::seconds kTimeToSaveVotes{1};
+  std::ignore = start_detached([] {
+    std::this_thread::sleep_for(kTimeToSaveVotes);
+    log::warn("The node ends without waiting any longer for etcd or its disk.");
+    flush_log();
+    std::_Exit(EXIT_SUCCESS);
+  });
+}
+
+Answer<std::jthread> end_process_on_a_signal() {
+  return start_thread<std::jthread>([](const std::stop_token& stop) {
+    while (!StopSignals::pending()) {
+      if (!sleep_unless_stopped(50 * kMillisecond, stop)) return;
+    }
+    end_process_soon();
+  });
+}
+
 Answer<void> Departure::start() {
   FARLIST_CHECK(!listener_.joinable());
   Answer<std::thread> started = start_thread([this] { listen(); });
@@ -66,7 +85,7 @@ void Departure::listen() {
 void Departure::begin_handover() {
   const NodeId id = leaver_.node.id;
   if (leaver_.node.is_durable) {  // All that it holds is on its disk.
-    is_due_ = true;
+    if (!std::exchange(is_due_, true)) end_process_soon();
     changed_.notify_all();
     return;
   }

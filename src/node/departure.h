@@ -59,4 +59,10 @@ class Departure {
   std::thread listener_;
 };
 
+// A durable node may end at any instant, so neither etcd nor a stalled disk may hold it up. The
+// first gives the process a second to end by itself. The second does so once a stop signal is
+// pending, for as long as its thread lives. That is for the time before there is a departure.
+void end_process_soon();
+Answer<std::jthread> end_process_on_a_signal();
+
 }  // namespace farlist

@@ -223,12 +223,17 @@ Answer<void> Node::resume(const Errand& errand) {
   lock_.emplace(errand.location.place_of_locks(), info_.incarnation);
   FARLIST_TRY(equip(errand, storage_->remembered()));
   FARLIST_CHECK(chronicle_.has_value());
-  scribe_ = storage_->read_log(*gate_, memory_, *chronicle_);
+  auto scribe = storage_->read_log(*gate_, memory_, *chronicle_);
+  FARLIST_TRY(scribe);
+  scribe_ = std::move(*scribe);
   if (!scribe_) return {};
   begin_history(memory_, fabric::draw_id());
   gate_->ledger().region(0)[EtcdView::kOffset / sizeof(uint64_t)] = EtcdView::kInUse;
   gate_->use(scribe_->log(), /*is_in_doubt=*/true);
-  FARLIST_TRY(serve(errand, tcp_to_resume(errand.tcp, *storage_)));
+  FARLIST_TRY(
+      serve(errand, tcp_to_resume(errand.tcp, *storage_)).or_else([this](const std::string& why) {
+        storage_->tell_wait(why);
+      }));
   FARLIST_TRY(storage_->await_standing({info_, *gate_, *scribe_, *chronicle_}, [this] {
     if (pleader_) pleader_->tend(*gate_);
   }));
@@ -379,6 +384,7 @@ Answer<void> Node::run(ClusterDirectory& directory, Departure& departure) {
   }
   log::info("Node {} stops on a signal.", info_.id);
   if (!storage_) record_end();
+  if (storage_ && tombstone_->is_there()) storage_->discard_log();
   return {};
 }
 

@@ -40,6 +40,13 @@ tl::unexpected<std::string> refuse_other_cluster(const std::string& folder,
       folder, how_to_find(label));
 }
 
+tl::unexpected<std::string> refuse_unreadable(const std::string& folder, const std::string& why) {
+  return failure(
+      "cannot use the log in {}: {}. Nothing changed. If that lasts, and `farlist status` shows "
+      "that no home needs this node, give it an empty folder",
+      folder, why);
+}
+
 }  // namespace
 
 Answer<void> Storage::check_name(const std::string& folder, const std::string& cluster) {
@@ -69,15 +76,19 @@ Answer<std::unique_ptr<Storage>> Storage::open(const std::string& folder, Venue 
 }
 
 Storage::~Storage() {
-  if (has_draft_) std::ignore = drive_->remove(disk::kDraftName);
+  if (draft_) std::ignore = drive_->remove(disk::kDraftName);
 }
 
 Answer<void> Storage::find_log() {
+  // This comes first, so that a change in between is noticed.
+  const Answer<disk::Place> place = disk::Place::of(path_of(disk::kLogName));
   Answer<std::unique_ptr<disk::Drive>> drive = disk::open_drive(folder_);
   FARLIST_TRY(drive);
+  FARLIST_TRY(place);
+  place_ = *place;
   drive_ = std::move(*drive);
   Answer<disk::FoundLog> found = disk::find_log(*drive_);
-  if (!found) return failure("cannot use the log in {}: {}", folder_, found.error());
+  if (!found) return refuse_unreadable(folder_, found.error());
   evidence_ = {.has_log = found->file != nullptr, .anchor = found->anchor};
   found_file_ = std::move(found->file);
 
@@ -173,10 +184,9 @@ bool Storage::names_another_node() {
 
 Answer<void> Storage::check_may_wait() {
   if (StopSignals::pending()) return failure("interrupted");
-  return {};
+  return place_.check().and_then([this] { return draft_ ? draft_->check() : Answer<void>(); });
 }
 
-// An empty reason says that it waits no more, or has nothing that anybody could lose.
 void Storage::tell_wait(std::string reason) {
   wait_.reason = is_founded_ ? std::move(reason) : "";
   if (bulletin_) bulletin_->post(wait_);
@@ -188,17 +198,23 @@ recovery::Report Storage::remembered() const {
   return is_own ? std::move(found->memory) : recovery::Report();
 }
 
-std::unique_ptr<disk::Scribe> Storage::read_log(fabric::HostGate& gate, fabric::NodeMemory& memory,
-                                                recovery::Chronicle& chronicle) {
+Answer<std::unique_ptr<disk::Scribe>> Storage::read_log(fabric::HostGate& gate,
+                                                        fabric::NodeMemory& memory,
+                                                        recovery::Chronicle& chronicle) {
   FARLIST_CHECK(may_resume() && evidence_.anchor);
   const disk::Anchor& anchor = *evidence_.anchor;
   const disk::Image image{&memory, &gate.ledger()};
   tell_wait("it is reading that");
   const Nanos began = monotonic_now();
-  Answer<disk::Replay> read = disk::replay(*found_file_, anchor, image);
+  auto read = disk::replay(*found_file_, anchor, image);
+  if (!read && !read.error().is_damaged) {
+    tell_wait(read.error().text);
+    report("it does not start, since " + read.error().text);
+    return refuse_unreadable(folder_, read.error().text);
+  }
   if (!read) {
     evidence_.has_bad_group = true;
-    damage_ = fmt::format(" ({})", read.error());
+    damage_ = fmt::format(" ({})", read.error().text);
     return nullptr;
   }
   log::info("Node {} has read {} MiB of its log in {}.", id_,
@@ -278,6 +294,12 @@ Answer<disk::Standing> Storage::find_standing(const Candidate& node) {
   may_be_here_ = signature_.check_move(node.self, former, *ledgers_);  // W18
   wait_.endpoint = may_be_here_ ? node.self.endpoint : "";
   FARLIST_TRY(may_be_here_);
+  if (former == node.self.endpoint) return standing;
+  if (!standing) {
+    return failure("{}. It was at {}, so check too that {} is meant", standing.error(), former,
+                   node.self.endpoint);
+  }
+  log::warn("Node {} moves from {} to {}.", id_, former, node.self.endpoint);
   return standing;
 }
 
@@ -318,7 +340,7 @@ Answer<void> Storage::end_doubt(const NodeInfo& self, fabric::HostGate& gate,
     scribe.log().put_in_ledger(kTimelinessOffset, std::array<uint64_t, 2>{});
   }
   note_vouching(gate, scribe.log());
-  FARLIST_TRY(scribe.start());
+  FARLIST_TRY(scribe.start(place_));
   gate.end_doubt();
   return {};
 }
@@ -362,6 +384,7 @@ Answer<std::unique_ptr<disk::Scribe>> Storage::draft_log(NodeId id, fabric::Host
   electorate_ = {};
   vouching_ = {};
   found_file_.reset();
+  FARLIST_TRY(check_may_wait());
   const std::optional<Registration> held = directory_->registration(id).value_or(std::nullopt);
   const NodeInfo last = held ? held->node : NodeInfo();
   was_named_ = owner() && owner()->incarnation == last.incarnation && !last.ended;
@@ -380,7 +403,10 @@ Answer<std::unique_ptr<disk::Scribe>> Storage::draft_log(NodeId id, fabric::Host
     if (!StopSignals::pending()) report("it cannot make its log: " + file.error());
     return failure("cannot make a log in {}: {}", folder_, file.error());
   }
-  has_draft_ = true;
+  const Answer<disk::Place> draft = disk::Place::of(path_of(disk::kDraftName));
+  FARLIST_TRY(draft);
+  draft_ = *draft;
+  if (!draft->has_file()) return failure("{} has just been hidden or removed", folder_);
   return dating_marks(std::make_unique<disk::Scribe>(gate, std::move(*file), plan, image));
 }
 
@@ -390,13 +416,14 @@ Answer<void> Storage::install_log(const NodeInfo& self, disk::Log& log) {
   const std::string kept = keeps ? fmt::format("log.old-{:016x}", self.incarnation) : "";
   tell_wait("");
   bulletin_.reset();
-  const Answer<void> installed =
-      log.christen(label_for(self), [&] { return disk::install_draft(*drive_, kept); });
+  const Answer<void> installed = log.christen(label_for(self), [&] {
+    return place_.check().and_then([&] { return disk::install_draft(*drive_, kept); });
+  });
   if (!installed) {
     report("it cannot make its log: " + installed.error());
     return failure("cannot make a log in {}: {}", folder_, installed.error());
   }
-  has_draft_ = false;
+  place_ = std::exchange(draft_, std::nullopt).value_or(disk::Place()).at(path_of(disk::kLogName));
   if (keeps) {
     log::warn("The earlier log is now {}/{}. Remove it once you know that no list is missing.",
               folder_, kept);
@@ -413,11 +440,53 @@ bool Storage::is_old_log_spare() {
          });
 }
 
+// The open file may be the last copy of its homes, if the same has been done on all machines.
+Answer<void> Storage::put_back(disk::File& removed) {
+  archive_ = {};
+  drive_.reset();
+  std::error_code error;
+  if (!exists(absolute(path_of(""), error).parent_path().parent_path(), error)) {
+    return failure("the folder above it is gone");
+  }
+  const auto drive = disk::open_drive(folder_);
+  FARLIST_TRY(drive);
+  const Answer<std::unique_ptr<disk::File>> other = (*drive)->open(disk::kLogName);
+  FARLIST_TRY(other);
+  if (*other) return failure("another has its place");
+  return disk::put_log_back(**drive, removed);
+}
+
+// The log and the chronicle have their room, so a full disk stops neither. But a new log needs
+// more.
+void Storage::watch_room() {
+  constexpr uintmax_t kLeastRoom = 1 << 20;
+  if (!lacks_room_) {
+    auto troubles = DiskTrouble::list(directory_->store());
+    if (!troubles) return;
+    lacks_room_ = (*troubles)[id_].lacks_room;
+  }
+  std::error_code error;
+  const bool is_full = std::filesystem::space(folder_, error).available < kLeastRoom;
+  const Answer<void>& saved = archive_.outcome();
+  const bool lacks_room = is_full || !saved;
+  if (std::exchange(lacks_room_, lacks_room) == lacks_room) return;
+  report(!saved    ? "what `recover` would need is not saved: " + saved.error()
+         : is_full ? "No space left on device, though the log has the room that it needs"
+                   : "it lacked room, and has some again");
+}
+
 Answer<bool> Storage::watch(disk::Scribe& scribe) {
   if (const Answer<void> sound = scribe.check(); !sound) {
-    report("it has stopped, since " + sound.error());
-    return failure("the disk of {} is at fault: {}", folder_, sound.error());
+    std::string why = sound.error();
+    if (disk::File& file = scribe.log().file(); file.is_removed()) {
+      const Answer<void> saved = put_back(file);
+      why = saved ? "its log was removed. It has put that back, for its next start"
+                  : fmt::format("{}, and cannot be put back: {}", why, saved.error());
+    }
+    report("it has stopped, since " + why);
+    return failure("the disk of {} is at fault: {}", folder_, why);
   }
+  watch_room();
   const Nanos busy_for = scribe.log().busy_for();
   const bool is_stalled = busy_for >= disk::Log::kStallsAfter;
   if (is_stalled && stalled_for_ == 0) {
@@ -459,12 +528,14 @@ void Storage::discard_log() {
   const Answer<void> removed =
       archive_.discard(*drive_).and_then([this] { return disk::remove_log(*drive_); });
   if (!removed) log::warn("A log that nobody needs stays: {}.", removed.error());
-  if (removed) evidence_ = {};
+  if (!removed) return;
+  evidence_ = {};
+  place_ = disk::Place().at(path_of(disk::kLogName));
 }
 
 // The directory comes first, since this process's own log may be on the same disk.
 void Storage::report(const std::string& trouble) {
-  unsent_ = {unix_now(), trouble};
+  unsent_ = {unix_now(), trouble, lacks_room_.value_or(false)};
   send_report();
   log::warn("The disk of node {}, at {}: {}.", id_, folder_, trouble);
 }

@@ -57,10 +57,11 @@ class Storage {
     recovery::Chronicle& chronicle;
   };
   // To resume, these come in turn, for as long as it `may_resume`. The first gives null if the log
-  // is damaged. The second takes as long as too few witnesses answer, or etcd lacks what the node
-  // remembers. It calls `meanwhile` between its tries. The third is called until it has enrolled.
-  std::unique_ptr<disk::Scribe> read_log(fabric::HostGate& gate, fabric::NodeMemory& memory,
-                                         recovery::Chronicle& chronicle);
+  // is damaged, and fails if a read does. The second takes as long as too few witnesses answer, or
+  // etcd lacks what the node remembers. It calls `meanwhile` between its tries. The third is called
+  // until it has enrolled.
+  Answer<std::unique_ptr<disk::Scribe>> read_log(fabric::HostGate& gate, fabric::NodeMemory& memory,
+                                                 recovery::Chronicle& chronicle);
   Answer<void> await_standing(const Candidate& node, const std::function<void()>& meanwhile);
   Answer<void> tend_enrolment(const Candidate& node);
   Beat resumed_beat() const { return resumer_.beat; }
@@ -75,8 +76,12 @@ class Storage {
   Answer<std::unique_ptr<disk::Scribe>> draft_log(NodeId id, fabric::HostGate& gate,
                                                   fabric::NodeMemory& memory);
   Answer<void> install_log(const NodeInfo& self, disk::Log& log);
-  // Fails if a node that is waiting to join is to give up.
+  // Fails if a node that is waiting to join is to give up: on a signal, or since the folder is no
+  // longer as it was found.
   Answer<void> check_may_wait();
+  // Tells others why it does not serve from its log (membership/waiting.h). An empty reason says
+  // that it waits no more, or has nothing that anybody could lose.
+  void tell_wait(std::string reason);
   // For one that waits for its id: what else an operator can do, if anything, as a sentence.
   std::string way_back() const;
 
@@ -99,11 +104,15 @@ class Storage {
   disk::Label label_for(const NodeInfo& self) const;
   std::string right_options() const;
   bool names_another_node();
-  void tell_wait(std::string reason);
   std::string reason_to_wait(const std::string& obstacle) const;
   Answer<disk::Standing> find_standing(const Candidate& node);
   void answer_recover(const Candidate& node);
   bool is_old_log_spare();
+  std::filesystem::path path_of(const char* name) const {
+    return std::filesystem::path(folder_) / name;
+  }
+  Answer<void> put_back(disk::File& removed);
+  void watch_room();
   void report(const std::string& trouble);
   void send_report();
 
@@ -127,7 +136,8 @@ class Storage {
   Answer<disk::Standing> standing_alone_ = disk::Standing::kUnknown;
   std::unique_ptr<Bulletin> bulletin_;  // From the finding of a log until the node has joined.
   Wait wait_;
-  bool has_draft_ = false;
+  disk::Place place_;  // Of the log.
+  std::optional<disk::Place> draft_;
   Electorate electorate_;      // As the log has it.
   uint64_t confirmed_at_ = 0;  // The revision of the node's record (W16).
   const ProcessIdentity process_ = ProcessIdentity::of(getpid());
@@ -137,6 +147,7 @@ class Storage {
 
   NodeId id_ = 0;
   Nanos stalled_for_ = 0;
+  std::optional<bool> lacks_room_;  // As last reported, by this process or an earlier one.
   std::optional<DiskTrouble> unsent_;
 };
 

@@ -154,7 +154,9 @@ bool Members::is_durable() const {
 }
 
 std::string Members::advise(const std::string& machines, std::string_view effect) const {
-  if (!waiters_.empty()) return waiters_.describe() + ". See to that, and run this again";
+  if (!waiters_.empty())
+    return waiters_.describe() +
+           ". Mend that, or if you cannot, stop such nodes. Then run this again";
   return fmt::format(
       "{} or reconnect {}, and run this again. {}, {}", is_durable() ? "Start, wake" : "Wake",
       machines, is_durable() ? "Only if their disks are gone" : "If they have rebooted or are gone",

@@ -111,6 +111,10 @@ class Diagnosis {
 
   void judge_node(const NodeStatus& status, const std::optional<Quorums>& quorums) {
     const NodeInfo& node = status.registration.node;
+    if (const auto& trouble = status.disk_trouble; status.up && trouble && trouble->lacks_room) {
+      add(kAtRisk, "disk_full", "Node {} of machine {} needs room on its disk: {}", node.id,
+          node.machine, trouble->text);
+    }
     if (!status.is_missing()) return;
     // A node without a lease answers for its ledger alone.
     const bool lacks_lease = quorums && includes(quorums->answering, node.ledger);

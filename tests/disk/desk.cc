@@ -54,7 +54,9 @@ Answer<Replay> Desk::resume(Drive& drive) {
   if (!found->anchor) return failure("there is no anchor");
   anchor_ = *found->anchor;
   if (anchor_.shape != image().shape()) return failure("it has another shape");
-  Answer<Replay> read = replay(*found->file, anchor_, image());
+  Answer<Replay> read = replay(*found->file, anchor_, image()).map_error([](const Unreadable& why) {
+    return (why.is_damaged ? "damaged: " : "") + why.text;
+  });
   FARLIST_TRY(read);
   log_.emplace(static_cast<Host&>(*this), std::move(found->file), anchor_, image(), read->progress);
   states[log_->synced()] = words();

@@ -88,23 +88,46 @@ TEST(Format, SampleOfAChronicleOpensUnlessAnyByteOfItIsSpoilt) {
   }
 }
 
+std::string text_of_chronicle(const FaultyDrive& drive) {
+  for (const char* name : kChronicleNames) {
+    const auto file = ChronicleFile::decode(drive.has(name) ? drive.contents(name) : "");
+    if (file) return file->text;
+  }
+  return "";
+}
+
+// Each save begins on what a cut has left of the one before it. The last text outgrows the files.
 TEST(Format, PowerCutAtAnyStepLeavesTheChronicleOrTheOneBeforeIt) {
-  const ChronicleFile first{1, "first"};
-  const ChronicleFile second{1, std::string(3 * kBlockBytes, 's')};
-  FaultyDrive drive;
-  ASSERT_TRUE(first.save(drive));
   Random random(1);
-  const auto text_after_a_cut = [&] {
-    const std::string bytes = drive.after_power_cut(random)->contents(kChronicleName);
-    return ChronicleFile::decode(bytes).value_or(ChronicleFile()).text;
-  };
-  drive.before_step = [&](std::string_view /*step*/) -> Answer<void> {
-    for (int cut = 0; cut < 20; ++cut)
-      EXPECT_THAT(text_after_a_cut(), testing::AnyOf(first.text, second.text));
-    return {};
-  };
-  ASSERT_TRUE(second.save(drive));
-  for (int cut = 0; cut < 20; ++cut) EXPECT_EQ(text_after_a_cut(), second.text);
+  auto drive = std::make_unique<FaultyDrive>();
+  ASSERT_TRUE((ChronicleFile{1, "first"}.save(*drive)));
+  for (char letter = 'a'; letter <= 'p'; ++letter) {
+    const std::string before = text_of_chronicle(*drive);
+    const ChronicleFile next{1, std::string((letter == 'p' ? 300 : 3) * kBlockBytes, letter)};
+    std::vector<std::unique_ptr<FaultyDrive>> cuts;
+    drive->before_step = [&](std::string_view /*step*/) -> Answer<void> {
+      for (int cut = 0; cut < 20; ++cut) {
+        const std::string text =
+            text_of_chronicle(*cuts.emplace_back(drive->after_power_cut(random)));
+        EXPECT_TRUE(text == before || text == next.text) << letter;
+      }
+      return {};
+    };
+    ASSERT_TRUE(next.save(*drive));
+    for (int cut = 0; cut < 20; ++cut) {
+      EXPECT_TRUE(text_of_chronicle(*drive->after_power_cut(random)) == next.text);
+    }
+    drive = std::move(cuts[random.below(cuts.size())]);
+  }
+}
+
+TEST(Format, ChronicleGrowsOnAFullDisk) {
+  FaultyDrive drive;
+  ASSERT_TRUE((ChronicleFile{1, "first"}.save(drive)));
+  drive.capacity = 0;
+  const ChronicleFile longer{1, std::string(100 * kBlockBytes, 'l')};
+  ASSERT_TRUE(longer.save(drive));
+  EXPECT_TRUE(text_of_chronicle(drive) == longer.text);
 }
 
 }  // namespace

@@ -147,19 +147,23 @@ TEST(Log, FlippedBitNeverSilentlyUndoesAnAnsweredChangeOfTheLedger) {
   }
 }
 
-TEST(Log, FileThatIsCutShortOrUnreadableIsDamaged) {
+TEST(Log, FileThatIsCutShortIsDamagedAndAnUnreadableOneIsNot) {
   FaultyDrive drive;
   Random random(5);
   Desk desk;
   ASSERT_TRUE(desk.begin(drive));
   work_for(desk, random, 3);
-  const auto spoilt = drive.copy();
-  spoilt->spoil_block(kLogName, kRingOffset + kBlockBytes);
-  EXPECT_THAT(Desk().resume(*spoilt).error(), HasSubstr("a read has failed"));
+  for (const uint64_t offset : {uint64_t{0}, uint64_t{kBlockBytes}, kRingOffset + kBlockBytes}) {
+    const auto spoilt = drive.copy();
+    spoilt->spoil_block(kLogName, offset);
+    const Answer<Replay> read = Desk().resume(*spoilt);
+    ASSERT_FALSE(read) << offset;
+    EXPECT_THAT(read.error(), testing::StartsWith("a read has failed"));
+  }
 
   const std::string whole = drive.contents(kLogName);
   drive.put(kLogName, whole.substr(0, whole.size() - 1));
-  EXPECT_THAT(Desk().resume(drive).error(), HasSubstr("cut short"));
+  EXPECT_THAT(Desk().resume(drive).error(), HasSubstr("damaged: the file has been cut short"));
   drive.put(kLogName, "");
   EXPECT_THAT(Desk().resume(drive).error(), HasSubstr("no anchor"));
 }

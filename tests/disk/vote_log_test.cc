@@ -107,6 +107,18 @@ TEST_F(VoteLogTest, W13_ALogThatCannotBeRemovedKeepsTheSeatSilent) {
   EXPECT_LT(log_.synced(), mark);
 }
 
+TEST_F(VoteLogTest, W12_AFirstLogThatCanBeNeitherInstalledNorRemovedHoldsBackNoBeat) {
+  bool has_broken = false;
+  drive_->before_step = [&](std::string_view step) -> Answer<void> {
+    has_broken |= step == "rename";
+    return has_broken ? failure("{} fails", step) : Answer<void>();
+  };
+  EXPECT_FALSE(log_.start(Desk::label()));
+  EXPECT_TRUE(has_broken);
+  EXPECT_TRUE(log_.may_send_beat(log_.note_beat(5)));
+  EXPECT_LT(log_.synced(), write(Target::kLedger, 2, 1));
+}
+
 TEST_F(VoteLogTest, ANodeWithAFullDiskGoesOnWithoutALog) {
   drive_->capacity = 0;
   EXPECT_FALSE(log_.start(Desk::label()));

@@ -2,8 +2,10 @@
 // half of each write's blocks reaches the file before the sync. So SIGKILL is a power cut.
 //
 // While a file of one of these names lies beside the data folder, the drive is at fault:
-// `fails`, `stalls`, or `full`, which leaves room for one log.
+// `fails`, `stalls`, `unreadable`, or `full`, which leaves room for one log.
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -58,6 +60,24 @@ ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
     std::rand() % 2 == 0 ? put_down(file, block) : cache[file].push_back(block);
   }
   return static_cast<ssize_t>(count);
+}
+
+// It spares the anchors, unless the mark is not empty.
+ssize_t pread(int file, void* bytes, size_t count, off_t offset) {
+  const std::filesystem::path folder = folder_of(file);
+  if (!folder.empty() && has(folder, "unreadable") &&
+      (offset >= static_cast<off_t>(2 * kBlock) ||
+       !is_empty(folder.parent_path() / "unreadable"))) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_pread64, file, bytes, count, offset);
+}
+
+int statvfs(const char* path, struct statvfs* room) noexcept {
+  const int result = reinterpret_cast<decltype(&statvfs)>(dlsym(RTLD_NEXT, "statvfs"))(path, room);
+  if (has(path, "full")) room->f_bavail = 0;
+  return result;
 }
 
 // The machine's own power stays on, so nothing need reach its real drive.

@@ -174,7 +174,9 @@ def test_one_of_two_machines_that_has_lost_its_disk_is_retired_and_catches_up(si
     shutil.rmtree(site.data_of(1))
     site.switch_on()
     eventually(lambda: site.log_of(0), lambda log: "too few of its witnesses" in log)
-    assert "--give-up-data" in site.run("retire", "--node", 1, "--trust-etcd", exits=2)  # Node 0's disk may be old.
+    for option in "--trust-etcd", "--give-up-data":  # Node 0's disk may be old, or may have everything.
+        refusal = site.run("retire", "--node", 1, option, exits=2)
+        assert "--trust-disk" in refusal and "--give-up-data" not in refusal
     site.kill(0)
     site.start_node(0, more=["--trust-disk"])
     site.await_serving(0)
@@ -317,6 +319,7 @@ def test_a_cluster_is_durable_on_all_its_nodes_or_on_none(site):
 def test_the_packaged_unit_has_a_data_folder_that_its_environment_can_take_away():
     unit = (Path(__file__).parents[2] / "deploy/farlist-node.service").read_text().splitlines()
     assert "Environment=FARLIST_DATA_DIR=/var/lib/farlist/data" in unit and "StateDirectory=farlist" in unit
+    assert "RequiresMountsFor=/var/lib/farlist/data" in unit[: unit.index("[Service]")]
     assert not any(line.startswith("ExecStart") and "--data-dir" in line for line in unit)
 
 

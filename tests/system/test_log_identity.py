@@ -15,12 +15,13 @@ def renumber(site):
 
 
 def test_wrong_options_are_refused_before_any_write_and_the_right_ones_are_enough(site):
+    site.memory_mib = 8
     site.found(3)
     lose_power_and_etcd(site, "disk")  # It keeps its data.
     mistakes = [
         ({"machine": "dhcp"}, "--machine m{}"),
         ({"id": 9}, "--id {}"),
-        ({"memory_mib": 2}, "--memory-mib 4"),
+        ({"memory_mib": 4}, "--memory-mib 8"),
         ({"more": ["--witness"]}, "without --witness"),
         ({"cluster": site.address + "-test"}, f"--cluster {site.address}."),
     ]
@@ -28,14 +29,14 @@ def test_wrong_options_are_refused_before_any_write_and_the_right_ones_are_enoug
         before = site.files_of(node)
         for mistake, right in mistakes[node::2]:
             site.start_node(node, **mistake)
-            said = eventually(lambda: site.log_of(node), lambda log: "Nothing changed" in log or "Waiting" in log)
-            assert right.format(node) in said and site.nodes[node].wait() == 2
+            eventually(lambda: site.nodes[node].poll() is not None or site.files_of(node) != before)
+            assert site.nodes[node].poll() == 2 and right.format(node) in site.log_of(node)
             assert site.files_of(node) == before
 
     for node in site.nodes:
         site.start_node(node)
     site.start_janitor()
-    site.assert_all_resume()
+    site.assert_whole_after_resuming()
 
 
 def test_machines_that_all_come_back_at_new_addresses_serve_again_even_to_connected_clients(site):
@@ -48,7 +49,7 @@ def test_machines_that_all_come_back_at_new_addresses_serve_again_even_to_connec
             traffic.await_progress(50)
             site.await_serving()
         site.await_protection()
-    site.assert_all_resume()
+    site.assert_whole_after_resuming()
     assert [node["endpoint"] for node in site.status()["nodes"]] == [site.listen[node] for node in range(3)]
 
 
@@ -60,7 +61,7 @@ def test_recover_finds_machines_at_new_addresses(site):
     start_and_await_doubt(site, site.nodes)
     site.run("recover")
     site.start_janitor()
-    site.assert_all_resume()
+    site.assert_whole_after_resuming()
 
 
 @pytest.mark.long
@@ -76,7 +77,7 @@ def test_a_node_does_not_move_to_an_address_at_which_it_does_not_answer(site):
     site.kill(1)
     site.start_node(1, listen=site.listen[1].replace("127.0.0.1", "0.0.0.0"), advertise="127.0.0.2")
     site.start_janitor()
-    site.assert_all_resume()
+    site.assert_whole_after_resuming(1)
 
 
 @pytest.mark.parametrize("machine", ["m1", pytest.param("m3", marks=pytest.mark.long)])

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import subprocess
 
 import pytest
 
@@ -14,8 +15,10 @@ from test_etcd import private_file
 class UnitSite(Site):
     """Machine N gets the id N, since `found` starts them in turn."""
 
+    memory_mib = 4
+
     def start_node(self, node, more=(), **changes):
-        options = {"cluster": self.address, "machine": f"m{node}", "memory_mib": 4}
+        options = {"cluster": self.address, "machine": f"m{node}", "memory_mib": self.memory_mib}
         options |= {"listen": self.listen.setdefault(node, free_address())} | changes
         words = [word for name, value in options.items() for word in ("--" + name.replace("_", "-"), value)]
         variables = {"FARLIST_DATA_DIR": str(self.data_of(node)), "LD_PRELOAD": str(self.drive)}
@@ -40,14 +43,29 @@ class UnitSite(Site):
     def await_saying(self, node, words):
         return eventually(lambda: self.log_of(node), lambda log: words in log)
 
-    def files_of(self, node):
-        return {file.name: file.read_bytes() for file in self.data_of(node).iterdir()}
+    def etcdctl(self, *words):
+        return subprocess.check_output(["etcdctl", f"--endpoints={self.member}", *words], text=True)
 
-    def assert_all_resume(self):
+    def record(self, key):
+        return self.etcdctl("get", "--print-value-only", f"/farlist/floor/{key}").rstrip("\n")
+
+    def await_problem(self, code):
+        """Gives the texts of all problems, once one has this code."""
+        status = self.await_status(lambda status: any(one["code"] == code for one in status["problems"]))
+        return " ".join(one["text"] for one in status["problems"])
+
+    def chronicle_of(self, node):
+        file = self.data_of(node) / "chronicle"
+        return file.read_bytes() if file.exists() else b""
+
+    def files_of(self, node):
+        return {file.name: file.read_bytes() for file in self.data_of(node).glob("[!.]*")}
+
+    def assert_whole_after_resuming(self, *nodes):
         self.await_serving()
         self.await_protection()
         self.assert_whole()
-        assert all(f"Node {node} resumes" in self.log_of(node) for node in self.nodes)
+        assert all(f"Node {node} resumes" in self.log_of(node) for node in nodes or self.nodes)
 
 
 @pytest.fixture

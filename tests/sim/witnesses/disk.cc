@@ -26,7 +26,7 @@ std::shared_ptr<Platter> Platter::with_a_flipped_bit(Random& random) const {
   if (!found.anchor) return made;
   auto regions = fabric::NodeMemory::create(1, found.anchor->shape.region_bytes).value();
   auto ledger = fabric::NodeMemory::create(1, found.anchor->shape.ledger_bytes).value();
-  const Answer<disk::Replay> read = disk::replay(*found.file, *found.anchor, {&regions, &ledger});
+  const auto read = disk::replay(*found.file, *found.anchor, {&regions, &ledger});
   if (!read) return made;
   const uint64_t back = disk::kBlockBytes * (1 + random.below(2));
   const uint64_t ring = found.anchor->ring_bytes;

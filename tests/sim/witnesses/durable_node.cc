@@ -56,7 +56,7 @@ void Node::resume(disk::FoundLog found) {
   name_ = fmt::format("node {} (process {}, for {})", info_.id, serial_, info_.incarnation);
   has_server_ = false;
   Fiber::sleep(timeline().dice().spread(kMillisecond, 500 * kMillisecond));
-  const Answer<disk::Replay> read = disk::replay(*found.file, anchor, {&memory_, &gate_.ledger()});
+  const auto read = disk::replay(*found.file, anchor, {&memory_, &gate_.ledger()});
   evidence_.has_bad_group = !read;
   Judge::Question asked;
   if (read) {
