@@ -139,6 +139,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Clients stayed on direct connections that their own traffic had filled](bugs/direct-on-a-full-link.md)
 - [`accept` took one late reply for an answer](bugs/accept-gives-up-at-a-late-reply.md)
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
+- [`recover` and `status` advised giving up data that whole logs had](bugs/advice-gives-up-whole-logs.md)
 - [`accept --last-copy` damaged lists, and named none](bugs/accepted-copy-damages-lists.md)
 - [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)
 - [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)
@@ -163,6 +164,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Asyncio refused cancels behind a healthy batch](bugs/asyncio-refuses-behind-a-batch.md)
 - [An exception from a signal's handler stranded the calls behind a long batch](bugs/asyncio-stranded-behind-a-batch.md)
 - [A backup of etcd from before the last `init` could end every node](bugs/backup-of-an-earlier-cluster.md)
+- [A bad disk stopped a node that needs none](bugs/bad-disk-stops-the-beats.md)
 - [`up` gave up while it was making headway](bugs/bootstrap-tries.md)
 - [A home was born lost](bugs/born-lost.md)
 - [An unused home waited for ever for regions that were reserved for it](bugs/unused-home-without-a-spare.md)
@@ -206,6 +208,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`create` with `exist_ok` raised `NoSuchList`](bugs/create-meets-a-drop.md)
 - [Racing creates starved each other of the last slots](bugs/creates-starved-each-other.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
+- [SIGTERM did not end a durable node at once](bugs/durable-node-slow-to-stop.md)
 - [A dead machine was seated again, and could not be retired](bugs/dead-machine-seated-again.md)
 - [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
 - [A client that is far from the cluster was not served](bugs/distant-client.md)
@@ -239,6 +242,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a machine is exchanged, the cluster lacked room](bugs/exchanged-machine.md)
 - [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
 - [A node crashed if its memory was put back, but not its kernel](bugs/event-of-a-later-connection.md)
+- [A failed read passed for damage](bugs/failed-read-passed-for-damage.md)
+- [A full disk stopped the chronicle, and `status` said healthy](bugs/full-disk-stops-the-chronicle.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [`check` called memory leaked that nobody had swept yet](bugs/false-leaks.md)
 - [A fan of a dropped list was retired with an unmarked stone](bugs/fan-retired-unmarked.md)
@@ -298,6 +303,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A killed `recover` left homes stopped](bugs/killed-recover-stops-homes.md)
 - [A janitor that started while most machines were silent exited](bugs/janitor-exits-beside-silent-machines.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
+- [Nodes logged to a folder that their next start would not find](bugs/log-beneath-a-mount.md)
 - [The last machine never got past a long run of deleted entries or fans](bugs/last-machine-began-each-run-anew.md)
 - [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)
 - [A running cluster of the last release was taken for dead](bugs/last-release-taken-for-dead.md)
@@ -334,6 +340,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Nodes that ran out of open files shut every newcomer out, in silence](bugs/node-out-of-files.md)
 - [A node registered in a backup of etcd from when it was stopped](bugs/node-registers-in-an-old-etcd.md)
 - [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
+- [One start under another name or address put a needed log aside](bugs/options-displace-a-log.md)
 - [On shared memory a restored etcd was believed](bugs/old-etcd-on-shm.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [Two openers freed each other's copies, and the home was lost](bugs/openers-free-each-others-copies.md)
