@@ -111,11 +111,12 @@ bool Cluster::objects(const NodeInfo& last, Host heir) {
 
 NodeInfo Cluster::draw_process(NodeId id) {
   const bool is_witness = shape_.has_witness && machine_of(id) + 1 == machines();
+  const uint64_t serial = draw_serial();
   return {.id = id,
           .machine = fmt::format("m{}", machine_of(id)),
-          .endpoint = fmt::format("n{}", id),
+          .endpoint = shape_.moves ? fmt::format("n{}:{}", id, serial) : fmt::format("n{}", id),
           .regions = is_witness ? 0U : 1U,
-          .incarnation = draw_serial()};
+          .incarnation = serial};
 }
 
 void Cluster::start(NodeId id, const disk::Evidence& known) {

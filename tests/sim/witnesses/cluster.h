@@ -14,6 +14,7 @@ struct Shape {
   size_t etcd_members = 1;
   bool is_durable = false;
   bool keeps_votes = false;  // On disk, without the lists. Otherwise a reboot loses them.
+  bool moves = false;        // Each process has another address (W18).
 };
 
 class Cluster : public Stage {

@@ -90,6 +90,19 @@ void Node::resume(disk::FoundLog found) {
   sightings().allow_turns();
   begin_keeping();
   stage_.spawn(*this, [this] { tend_enrolment(); });
+  if (anchor.label.endpoint.string() != info_.endpoint)
+    stage_.spawn(*this, [this] { tend_address(); });
+}
+
+// W18. Here a call reaches a node at any of its addresses, but each has a connection of its own.
+void Node::tend_address() {
+  const Stage::Directory directory = stage_.open_directory(*this);
+  for (;; Fiber::sleep(500 * kMillisecond)) {
+    const Answer<NodeInfo> record = directory->node(info_.id);
+    if (!record || record->incarnation != info_.incarnation || record->ended) continue;
+    if (record->endpoint == info_.endpoint || !directory->check_not_gone_back()) continue;
+    std::ignore = directory->put_node({info_, {"sim", 1, 1}}, &*record);
+  }
 }
 
 void Node::end_doubt(const Judge::Question& asked) {

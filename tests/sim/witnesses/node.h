@@ -94,6 +94,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   void answer_recover(Ledgers& ledgers);
   void end_doubt(const Judge::Question& asked);
   void tend_enrolment();
+  void tend_address();
   void save_electorate(const Electorate& electorate) override;
   void install_log();
   disk::Restart restart() const;

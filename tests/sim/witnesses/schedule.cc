@@ -175,7 +175,8 @@ Verdict run_schedule(uint64_t seed, bool traced) {
                     .has_witness = machines > 2 && dice.one_in(4),
                     .etcd_members = dice.one_in(3) ? 3U : 1U,
                     .is_durable = kind >= Kind::kOutage,
-                    .keeps_votes = !dice.one_in(3)};
+                    .keeps_votes = !dice.one_in(3),
+                    .moves = kind >= Kind::kOutage && seed % 2 == 1};
   Cluster cluster(seed, shape, traced);
   cluster.has_vmclocks = dice.one_in(3) && !shape.is_durable;
   Saboteur saboteur(cluster);
