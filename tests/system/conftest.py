@@ -17,29 +17,16 @@ CLONE_NEWNET = 0x40000000
 LINES_OF_A_LOG = 25
 HAS_FAILED = pytest.StashKey()
 TRIES_OF_A_KNOWN_ISSUE = 5
-TRIES_FOR_A_SCENE = 3
-
-
-def has_missed_its_scene(report):
-    crash = getattr(report.longrepr, "reprcrash", None)
-    return str(report.longrepr).startswith("[XPASS(strict)]") or bool(crash and "NoScene: " in crash.message)
 
 
 def pytest_runtest_protocol(item, nextitem):
-    """A lucky timing may hide a known issue. So it counts as mended, and fails the run, only after several passes.
-
-    A test whose scene is left to chance is also run again if it raises `NoScene`. No other failure is tried again.
-    """
-    if any(mark.kwargs.get("strict") for mark in item.iter_markers("xfail")):
-        tries = TRIES_OF_A_KNOWN_ISSUE
-    elif item.get_closest_marker("by_chance"):
-        tries = TRIES_FOR_A_SCENE
-    else:
+    """A lucky timing may hide a known issue. So it counts as mended, and fails the run, only after several passes."""
+    if not any(mark.kwargs.get("strict") for mark in item.iter_markers("xfail")):
         return None
     item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
-    for _ in range(tries):
+    for _ in range(TRIES_OF_A_KNOWN_ISSUE):
         reports = runtestprotocol(item, log=False, nextitem=nextitem)
-        if [has_missed_its_scene(report) for report in reports if report.failed] != [True]:
+        if [str(report.longrepr).startswith("[XPASS(strict)]") for report in reports if report.failed] != [True]:
             break
     for report in reports:
         item.ihook.pytest_runtest_logreport(report=report)

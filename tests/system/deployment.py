@@ -17,14 +17,11 @@ import harness
 from apart import child_of, require_namespaces, unshare_command
 from harness import Cluster, eventually, free_address, inserts, send, walk_lines
 from test_etcd import private_file
+from whereabouts import PLACEMENTS_DRAWN, Whereabouts
 
 NAMES = [f"list{n}" for n in range(60)]  # Enough for a list in nearly every home.
 LEASE_S = 5
 FIRST_GROUP = 54400
-
-
-class NoScene(Exception):
-    """Chance has left a test nothing to judge. See the marker `by_chance`."""
 
 
 def group_of(machine):
@@ -158,21 +155,37 @@ class Deployment(Cluster):
             eventually(lambda: shell.ask(f"find {name} 0 0 0") == "ok 0")
         return shell
 
-    def assert_survivors_are_served(self, gateway):
-        """After a loss of about half of the homes. `gateway` has opened every list before it.
-
-        A new client also needs a list's name. The names lie in a few homes, so by chance all of them can be lost.
-        """
+    def assert_survivors_are_served(self, gateway, loss):
+        """After a loss of about half of the homes. `gateway` has opened every list before it."""
         finds = [f"find {name} 0 0 0" for name in NAMES]
         by_handle, by_name = [gateway.ask(line) for line in finds], self.script(finds)
         assert all(answer.startswith(("ok 0", "error lost")) for answer in by_handle + by_name)
         assert by_handle.count("ok 0") >= by_name.count("ok 0")
+        assert loss.usable <= {name for name, answer in zip(NAMES, by_name) if answer == "ok 0"}
 
         said = self.run("dump", "--partial", self.folder / "dump", exits=1)
-        if "ok 0" not in by_name:
-            raise NoScene(f"no name outlived the loss, but {by_handle.count('ok 0')} lists did. {said}")
         assert int(re.search(r"Dumped (\d+) entries", said)[1]) >= by_name.count("ok 0"), said
         assert (self.folder / "dump").exists()
+
+
+def freeze_three_of_four(deploy, at_rest=lambda: None):
+    """Gives a cluster without a janitor, a gateway, and the `Loss` of the frozen nodes, which leaves some list usable.
+
+    The names lie in a few homes, so not any three will do. Only if none do are the homes placed anew.
+    """
+    for _ in range(PLACEMENTS_DRAWN):
+        cluster = deploy(4)
+        gateway = cluster.gateway()
+        cluster.end_janitor_at_rest()
+        at_rest()
+        send(signal.SIGSTOP, pids([gateway.process]))  # So that nothing moves.
+        is_whole = not cluster.status()["homes_without_mirror"]
+        if is_whole and (loss := Whereabouts(cluster).choose(3, lambda loss: loss.usable)):
+            cluster.freeze(*loss.nodes)
+            send(signal.SIGCONT, pids([gateway.process]))
+            return cluster, gateway, loss
+        cluster.end_children()
+    raise AssertionError("no placement has the scene")
 
 
 def ask_all(shells, lines):
@@ -187,15 +200,19 @@ def deploy(tmp_path, monkeypatch):
     """Founds a cluster of some machines, with one entry in each list. A test that cuts it asks for `nft` first."""
     require_namespaces()
     monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
-    cluster = Deployment(tmp_path)
+    clusters = []
 
     def found(machines, neighbours=()):
+        folder = tmp_path / f"again{len(clusters)}" if clusters else tmp_path
+        folder.mkdir(exist_ok=True)
+        clusters.append(cluster := Deployment(folder))
         cluster.neighbours = neighbours
         cluster.found(machines)
         return cluster
 
     yield found
-    cluster.end_children()
-    for log in tmp_path.glob("*.log"):
+    for cluster in clusters:
+        cluster.end_children()
+    for log in (log for cluster in clusters for log in cluster.folder.glob("*.log")):
         text = log.read_text()
         assert not any(sign in text for sign in ("farlist bug", "Sanitizer", "runtime error")), text

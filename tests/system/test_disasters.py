@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from deployment import NoScene
 from harness import cancels, eventually, inserts, long, send, walk_lines
+from whereabouts import PLACEMENTS_DRAWN, Whereabouts
 
 GROUP = 54321  # The firewall knows the operator's host by this group.
 ON_OPERATORS_HOST = ["setpriv", f"--regid={GROUP}", "--clear-groups"]
@@ -100,36 +100,60 @@ def test_while_two_machines_are_paused_nothing_is_given_up(up, tmp_path):
     assert cluster.await_mirrors()["homes_out_of_reach"] == 0
 
 
-def lose_two_machines(cluster):
-    """Returns the status once it shows all that is lost."""
-    doomed = cluster.status()["nodes"][:2]
+def lose_two_machines(up, prepare, is_wanted, then=lambda cluster: None, **options):
+    """Gives a cluster whose status shows all that is lost, and the `Loss` of what `prepare` had made.
+
+    `then` may change the lists just before. Only if no pair of nodes is wanted are the homes placed anew.
+    """
+    for _ in range(PLACEMENTS_DRAWN):
+        cluster = up(nodes=4, memory_mib=16, **options)
+        prepare(cluster)
+        before = Whereabouts(cluster)
+        then(cluster)
+        status = cluster.await_mirrors()
+        send(signal.SIGSTOP, status["janitors"])  # So that nothing moves.
+        before.copies = Whereabouts(cluster).copies
+        if not cluster.status()["homes_without_mirror"] and (loss := before.choose(2, is_wanted)):
+            kill_together(cluster, [status["nodes"][node] for node in loss.nodes], status["janitors"])
+            assert cluster.await_mirrors()["list_names_lost"]
+            return cluster, loss
+        send(signal.SIGCONT, status["janitors"])
+        cluster.end_children()
+        cluster.run("down")
+    raise AssertionError("no placement has the scene")
+
+
+def kill_together(cluster, doomed, janitors):
     send(signal.SIGSTOP, doomed)  # Together, or a janitor could save everything in between.
     send(signal.SIGKILL, doomed)
+    send(signal.SIGCONT, janitors)
     with ThreadPoolExecutor() as threads:
         list(threads.map(lambda node: cluster.run("retire", "--node", node["id"]), doomed))
     cluster.await_status(lambda status: not status["homes_out_of_reach"])
     cluster.run("accept", "--last-copy")
     for node in doomed:
         cluster.restart(node["id"])
-    return cluster.await_mirrors()
 
 
-@pytest.mark.by_chance
 @pytest.mark.parametrize("apart", [False, long(True)], ids=["together", "apart"])
 def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apart, tmp_path):
     last, rescued = tmp_path / "last.dump", tmp_path / "rescued.dump"
     then, now = range(5), range(2, 7)
-    while True:  # Until names are among what is lost, which depends on where the homes were put.
-        old = up(apart=apart, nodes=4, memory_mib=16)
-        fill(old, then)
-        old.run("dump", last)
-        old.perform(line for name in NAMES for line in cancels(name, [0, 1]) + inserts(name, [5, 6]))
-        if lose_two_machines(old)["list_names_lost"]:
-            break
+
+    def prepare(cluster):
+        fill(cluster, then)
+        cluster.run("dump", last)
+        cluster.perform(line for name in NAMES for line in cancels(name, [0, 1]) + inserts(name, [5, 6]))
+
+    def has_every_kind(loss):
+        return loss.usable and loss.lost_names & loss.whole_lists and loss.linked_names - loss.whole_lists
+
+    old, loss = lose_two_machines(up, prepare, has_every_kind, apart=apart)
     assert "farlist dump" in old.run("status", "--health", exits=1)
     assert "--partial" in old.run("dump", rescued, exits=2)
     shell = old.shell()
     walkable = {name for name in NAMES if shell.walk(name)[1] == f"end {len(now)}"}
+    assert loss.usable <= walkable <= loss.whole_lists
 
     said = old.run("dump", rescued, "--partial", "--fill-from", last, exits=1)
     from_earlier = names_after("Lists that are saved as they were", said)
@@ -154,20 +178,14 @@ def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apar
     # A merge into the old cluster does what it can.
     said = old.run("restore", "--merge", tmp_path / "last.dump.earlier", exits=1)
     merged = set(NAMES) - names_after("Not restored", said)
-    if not merged and not walkable:
-        raise NoScene("the two machines had both copies of so many homes that no name outlived them")
     assert merged and all(shell.walk(name)[1] == "end 7" for name in merged & walkable)
 
 
 def lose_names(up):
     """A cluster over TCP that has lost part of its catalogue, and whose janitors are stopped."""
-    while True:  # That depends on where the homes were put.
-        cluster = up(nodes=4, memory_mib=16, transport="tcp")
-        fill(cluster, range(3))
-        if (status := lose_two_machines(cluster))["list_names_lost"]:
-            send(signal.SIGSTOP, status["janitors"])
-            return cluster
-        cluster.run("down")  # Or its packets would be counted too.
+    cluster, _ = lose_two_machines(up, lambda new: fill(new, range(3)), lambda loss: loss.lost_names, transport="tcp")
+    send(signal.SIGSTOP, cluster.status()["janitors"])
+    return cluster
 
 
 @pytest.mark.long

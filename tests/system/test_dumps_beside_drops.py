@@ -30,18 +30,31 @@ def test_a_save_leaves_out_a_list_that_is_half_dropped(up, tmp_path):
     assert file.read_bytes() == forged((b"b", 1, [1]))
 
 
-def test_a_rescue_takes_no_list_that_is_known_to_be_dropped(up, tmp_path):
-    last, dropped = tmp_path / "last", NAMES[::2]
-    while True:  # Until some names are lost and some are not, which depends on where the homes were put.
-        cluster = up(nodes=4, memory_mib=16)
+def lose_beside_drops(up, last, dropped, is_wanted):
+    def prepare(cluster):
         fill(cluster, range(2))
         cluster.run("dump", last)
-        cluster.perform(f"drop {name}" for name in dropped)
-        if lose_two_machines(cluster)["list_names_lost"]:
-            answers = cluster.script(f"count {name}" for name in dropped)
-            if gone := {name for name, answer in zip(dropped, answers) if "no_such_list" in answer}:
-                break
-        cluster.run("down")
+
+    def loses_names(loss):
+        return loss.lost_names - set(dropped) and is_wanted(loss)
+
+    return lose_two_machines(
+        up, prepare, loses_names, lambda cluster: cluster.perform(f"drop {name}" for name in dropped)
+    )
+
+
+def test_a_rescue_takes_no_list_that_is_known_to_be_dropped(up, tmp_path):
+    last, dropped = tmp_path / "last", NAMES[::2]
+
+    def surely_gone(loss):
+        return {
+            name for name, after in loss.neighbours() if name in dropped and after in loss.linked_names - set(dropped)
+        }
+
+    cluster, loss = lose_beside_drops(up, last, dropped, surely_gone)
+    answers = cluster.script(f"count {name}" for name in dropped)
+    gone = {name for name, answer in zip(dropped, answers) if "no_such_list" in answer}
+    assert surely_gone(loss) <= gone
     said = cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", last, exits=1)
     assert not gone & names_after("Lists that are saved as they were", said)
     new = up(restore=tmp_path / "rescued")
@@ -54,15 +67,14 @@ def test_a_rescue_takes_no_list_that_is_known_to_be_dropped(up, tmp_path):
 def rescue_beside_lost_neighbours(up, tmp_path):
     """Gives the cluster, the lists that were dropped, and what the rescue said."""
     last, dropped = tmp_path / "last", NAMES[::2]
-    while True:  # Until such a neighbour is lost, which depends on where the homes were put.
-        cluster = up(nodes=4, memory_mib=16)
-        fill(cluster, range(2))
-        cluster.run("dump", last)
-        cluster.perform(f"drop {name}" for name in dropped)
-        if lose_two_machines(cluster)["list_names_lost"]:
-            if any(answer.startswith("error lost") for answer in cluster.script(f"count {name}" for name in dropped)):
-                break
-        cluster.run("down")
+
+    def in_doubt(loss):
+        return {
+            name for before, name in loss.neighbours() if name in dropped and before in loss.lost_names - set(dropped)
+        }
+
+    cluster, loss = lose_beside_drops(up, last, dropped, in_doubt)
+    assert all(answer.startswith("error lost") for answer in cluster.script(f"count {name}" for name in in_doubt(loss)))
     return cluster, set(dropped), cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", last, exits=1)
 
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from deployment import deploy  # noqa: F401
+from deployment import deploy, freeze_three_of_four  # noqa: F401
 from harness import eventually
 from test_known_issues import StillThere, known_issue
 from test_ledgers import await_service, give_the_seats_time_to_pass, power_off, record, votes_of
@@ -17,6 +17,10 @@ pytestmark = pytest.mark.long
 def reboot_together(cluster, nodes, witness=None):
     give_the_seats_time_to_pass()
     cluster.freeze(*nodes)
+    reboot_frozen(cluster, nodes, witness)
+
+
+def reboot_frozen(cluster, nodes, witness=None):
     for node in nodes:
         power_off(cluster, node)
     for node in nodes:
@@ -76,20 +80,17 @@ def give_up_the_copies_of(cluster, nodes):
         eventually(lambda: cluster.has_served(node))
 
 
-@pytest.mark.by_chance
 def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dumped(deploy):  # noqa: F811
-    cluster = deploy(4)
-    gateway = cluster.gateway()
-    cluster.end_janitor_at_rest()
-    reboot_together(cluster, range(3))
-    give_up_the_copies_of(cluster, range(3))
+    cluster, gateway, loss = freeze_three_of_four(deploy, at_rest=give_the_seats_time_to_pass)
+    reboot_frozen(cluster, loss.nodes)
+    give_up_the_copies_of(cluster, loss.nodes)
 
     cluster.start_janitor()
     cluster.await_status(lambda status: status["quorums"]["council_has_majority"] and not status["homes_out_of_reach"])
     cluster.run("accept", "--last-copy")
     status = cluster.await_mirrors()
     assert 0 < status["homes_lost"] < status["homes"]
-    cluster.assert_survivors_are_served(gateway)
+    cluster.assert_survivors_are_served(gateway, loss)
 
 
 def test_copies_of_the_disks_of_two_silent_partners_cost_no_list(deploy, tmp_path, monkeypatch):  # noqa: F811

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from deployment import NAMES, ask_all, deploy, group_of, on_machine, pids  # noqa: F401
+from deployment import NAMES, ask_all, deploy, freeze_three_of_four, group_of, on_machine, pids  # noqa: F401
 from harness import eventually, long, send
 from stall import resume, stall  # noqa: F401
 from test_interrupted_shutdowns import as_etcd_spells
@@ -139,19 +139,15 @@ def test_retire_does_not_count_on_a_witness_that_was_retired_and_lives_on(nft, d
 
 
 @pytest.mark.long
-@pytest.mark.by_chance
 def test_the_last_of_four_machines_serves_once_the_others_are_said_to_have_ended(deploy):  # noqa: F811
-    cluster = deploy(4)
-    gateway = cluster.gateway()
-    cluster.end_janitor_at_rest()
-    cluster.freeze(0, 1, 2)
-    for node in range(3):
+    cluster, gateway, loss = freeze_three_of_four(deploy)
+    for node in loss.nodes:
         power_off(cluster, node, loses_disk=True)
-    assert [code for _, code in retire_together(cluster, range(3), "--give-up-data", "--has-ended")] == [0, 0, 0]
+    assert [code for _, code in retire_together(cluster, loss.nodes, "--give-up-data", "--has-ended")] == [0, 0, 0]
     cluster.start_janitor()
     cluster.await_status(lambda status: status["quorums"]["council_has_majority"] and not status["homes_out_of_reach"])
     cluster.run("accept", "--last-copy")
-    cluster.assert_survivors_are_served(gateway)
+    cluster.assert_survivors_are_served(gateway, loss)
 
 
 @pytest.mark.long
