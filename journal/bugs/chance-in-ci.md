@@ -10,6 +10,7 @@
 | The timed stages counted 32 cores, and were then confined to 12. Eight clusters ran there beside 32 unit tests. | They get half of the cores. Each lane has its own, and counts those. A cluster gets two, on which the tests must pass anyway. |
 | Clusters that ran side by side could take each other's ports. | Each worker of the system tests, and each check from outside, has a network namespace of its own where it may make one. |
 | The test `sim` demanded every rare event of 2,000 schedules. The answer `full` comes in one of 1,500, so one change of timing in four failed it. | It runs 16,000, and makes the demand of those. Sanitized builds run as many as before, without the demand. |
+| Three tests got three tries, and four scenes were set anew without end, if the product's answers showed that no name had outlived a loss. | `tests/system/whereabouts.py` chooses the doomed nodes from the real placement, and says which lists must still be usable, which is now asserted. A cluster is made anew only if no choice has the scene, before any fault: never in 100 trials. |
 | A failed system test's logs were lost with CI's folder. | Its report has the end of each. |
 
 No test runs fewer schedules, and no other limit, workload or assertion has changed. Real processes still have timings of their own, so a seed fixes only their faults.
