@@ -120,12 +120,27 @@ Answer<Folder> Folder::open(const std::filesystem::path& path, IfMissing if_miss
 std::filesystem::path Folder::secret_file() const { return path_ / Location::kSecretFile; }
 std::filesystem::path Folder::etcd_data() const { return path_ / kEtcdData; }
 std::filesystem::path Folder::durable_data() const { return path_ / kDurableData; }
-std::filesystem::path Folder::data_of_node(size_t id) const {
-  return durable_data() / name_of(Role::kNode, id);
-}
 std::filesystem::path Folder::processes() const { return path_ / kProcesses; }
 std::filesystem::path Folder::log(Role role, size_t index) const {
   return path_ / kLogs / (name_of(role, index) + ".log");
+}
+
+std::filesystem::path Folder::note_of_data(size_t id) const {
+  return processes() / fmt::format("data-{}", id);
+}
+
+Answer<std::filesystem::path> Folder::data_of_node(size_t id) const {
+  if (!is_taken(note_of_data(id))) return durable_data() / name_of(Role::kNode, id);
+  return read_own_file(note_of_data(id)).map([&](const std::string& data) { return path_ / data; });
+}
+
+// One within this folder is noted by the way from here, since this folder may be moved.
+Answer<void> Folder::note_data_of_node(size_t id, const std::filesystem::path& data) const {
+  const Answer<std::filesystem::path> whole = trusted_folder(data);
+  FARLIST_TRY(whole);
+  if (data_of_node(id) == whole) return {};
+  const std::filesystem::path inside = whole->lexically_relative(path_);
+  return write_synced_file(note_of_data(id), (*inside.begin() == ".." ? *whole : inside).string());
 }
 
 std::filesystem::path Folder::process_file(Role role, size_t index) const {

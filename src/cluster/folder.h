@@ -6,6 +6,7 @@
 //   processes/ROLE-N       the latest process in each role: its pid and when it started
 //   processes/farlist-*    a node's proof of life (membership/life_lock.h)
 //   processes/shared-name  the prefix of its files in /dev/shm, if that is not its name
+//   processes/data-N       where node N has its data folder, if it was given another than the usual
 //   etcd/                  the members' data
 //   durable/               each node's data folder
 //   logs/ROLE-N.log        these stay when the cluster goes
@@ -81,7 +82,9 @@ class Folder {
   std::filesystem::path secret_file() const;
   std::filesystem::path etcd_data() const;
   std::filesystem::path durable_data() const;
-  std::filesystem::path data_of_node(size_t id) const;
+  // The node's last process had this one, if it had any.
+  Answer<std::filesystem::path> data_of_node(size_t id) const;
+  Answer<void> note_data_of_node(size_t id, const std::filesystem::path& data) const;
   std::filesystem::path processes() const;
   std::filesystem::path log(Role role, size_t index) const;
 
@@ -133,6 +136,7 @@ class Folder {
 
   // The text of shm-name, which no two clusters share. Empty if there is none to read.
   std::string occupant() const;
+  std::filesystem::path note_of_data(size_t id) const;
   std::filesystem::path process_file(Role role, size_t index) const;
 
   std::filesystem::path path_;

@@ -6,22 +6,34 @@
 #include <absl/strings/ascii.h>
 
 #include "base/files.h"
+#include "base/remark.h"
 #include "base/wait_until.h"
 #include "cluster/stop_signals.h"
 #include "directory/etcd_store.h"
 #include "directory/location.h"
 #include "local/etcd_tls.h"
 #include "local/private_network.h"
+#include "membership/waiting.h"
 
 namespace farlist {
 namespace {
 
 constexpr Nanos kStartTimeout = 120 * kSecond;
+constexpr Nanos kTimeBetweenReports = 15 * kSecond;
 
 std::string last_line_of(const std::filesystem::path& log) {
   std::string text = read_file(log).value_or("");
   absl::StripTrailingAsciiWhitespace(&text);
   return text.substr(text.rfind('\n') + 1);
+}
+
+// They may wait for an operator, as they do if etcd's data is older than their logs.
+void report_waiting_nodes(const Folder& folder) {
+  const auto directory = open_directory(folder.path(), "", Heed::kNothing);
+  const Answer<Waiters> waiters = directory.and_then([](const auto& opened) {
+    return Waiters::survey(opened->store(), [](NodeId, const Wait&) { return true; });
+  });
+  if (waiters && !waiters->empty()) remark("{}.\n", waiters->describe());
 }
 
 }  // namespace
@@ -90,13 +102,19 @@ Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes,
     command.insert(command.end(),
                    {"--id", std::to_string(*node.id), "--machine", node.machine, "--memory-mib",
                     std::to_string(node.memory_mib), "--listen", node.listen});
+    if (node.is_witness) command.emplace_back("--witness");
     if (!node.data_dir.empty()) command.insert(command.end(), {"--data-dir", node.data_dir});
     const Answer<Process> process = folder_.launch(Role::kNode, *node.id, command, lifetime_);
     FARLIST_TRY(process);
     processes.emplace(*node.id, *process);
   }
   const Nanos began = monotonic_now();
+  Nanos next_report = began + kTimeBetweenReports;
   return await(Role::kNode, processes, [&](Starting& starting) {
+    if (monotonic_now() > next_report) {
+      report_waiting_nodes(folder_);
+      next_report = monotonic_now() + kTimeBetweenReports;
+    }
     if (patience && monotonic_now() > began + *patience) {
       std::erase_if(starting, [](const auto& one) { return one.second.alive(); });
     }
@@ -104,7 +122,7 @@ Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes,
     if (!registered) return;
     for (const auto& [node, process, installation] : *registered) {
       const auto ours = starting.find(node.id);
-      if (node.regions != 0 && ours != starting.end() && ours->second.identity() == process) {
+      if (!node.is_reservation() && ours != starting.end() && ours->second.identity() == process) {
         starting.erase(ours);
       }
     }

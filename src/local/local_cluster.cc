@@ -147,7 +147,7 @@ Answer<void> make_room(const Folder& folder) {
     return failure("another command is starting a cluster in {}", folder.path().string());
   }
   if (pending->is_dispensable()) return tear_down(folder);
-  if (const Answer<void> dead = check_dead(folder); !dead) {
+  if (Answer<void> dead = check_dead(folder); !dead) {
     std::ignore = finish_opening(folder);
     return dead;
   }
@@ -193,7 +193,9 @@ Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
                      .memory_mib = spec.node_memory_mib()});
     if (!spec.is_durable) continue;
     nodes.back().listen = (*addresses)[id];
-    nodes.back().data_dir = folder.data_of_node(id);
+    const Answer<std::filesystem::path> data = folder.data_of_node(id);
+    FARLIST_TRY(data);
+    nodes.back().data_dir = *data;
   }
   const Launcher launcher(folder, spec.lifetime);
   FARLIST_TRY(launcher.start_nodes(nodes));
@@ -223,9 +225,12 @@ Answer<void> start_successor(const Folder& folder, ChildLifetime lifetime, NodeO
     patience = Launcher::kTimeToResume;
   // Its old port is best, as firewalls and people may know it. But the port may be taken.
   const Launcher launcher(folder, lifetime);
-  Answer<void> started = launcher.start_nodes({&node, 1}, patience);
-  if (started || !node.data_dir.empty()) return started;
-  if (node.listen == NodeOptions().listen) return started;
+  if (!node.data_dir.empty()) {
+    FARLIST_TRY(leave_taken_ports({&node, 1}));
+    return launcher.start_nodes({&node, 1}, patience);
+  }
+  Answer<void> started = launcher.start_nodes({&node, 1});
+  if (started || node.listen == NodeOptions().listen) return started;
   node.listen = NodeOptions().listen;
   return launcher.start_nodes({&node, 1});
 }
@@ -353,7 +358,9 @@ Answer<void> LocalCluster::restart_node(NodeId node) const {
       FARLIST_TRY(coroner);
       FARLIST_TRY(coroner->check_may_forget(ended, coroner->fate_of(ended)));
     }
-    return start_successor(folder_, lifetime_, options_of(folder_, (*last)->node, *settings));
+    return options_of(folder_, (*last)->node, *settings).and_then([&](NodeOptions&& options) {
+      return start_successor(folder_, lifetime_, std::move(options));
+    });
   });
 }
 

@@ -21,7 +21,7 @@ constexpr uint64_t kMib = 1 << 20;
 constexpr Nanos kTimeToLetGo = 5 * kSecond;
 
 uint32_t mib_of(uint64_t regions, uint64_t region_bytes) {
-  return static_cast<uint32_t>((regions * region_bytes + kMib - 1) / kMib);
+  return std::max<uint32_t>((regions * region_bytes + kMib - 1) / kMib, kMinMemoryMib);
 }
 
 // What the nodes' logs say of them, for which it takes no etcd.
@@ -30,15 +30,19 @@ Answer<std::vector<NodeOptions>> nodes_on_disk(const Folder& folder) {
   FARLIST_TRY(members);
   std::vector<NodeOptions> nodes;
   for (const auto& [id, member] : *members) {
-    const auto anchor = disk::open_to_read(folder.data_of_node(id) / disk::kLogName)
+    const Answer<std::filesystem::path> data = folder.data_of_node(id);
+    FARLIST_TRY(data);
+    const auto anchor = disk::open_to_read(*data / disk::kLogName)
                             .and_then([](const auto& log) { return disk::read_anchor(*log); })
                             .value_or(std::nullopt);
     if (!anchor) continue;
-    nodes.push_back({.machine = anchor->label.machine.string(),
-                     .id = id,
-                     .memory_mib = mib_of(anchor->shape.regions, anchor->shape.region_bytes),
-                     .listen = anchor->label.endpoint.string(),
-                     .data_dir = folder.data_of_node(id)});
+    nodes.push_back(
+        {.machine = anchor->label.machine.string(),
+         .id = id,
+         .memory_mib = mib_of(anchor->shape.regions, anchor->shape.region_bytes),
+         .listen = anchor->label.endpoint.string(),
+         .is_witness = anchor->shape.regions * anchor->shape.region_bytes == kMinRegionBytes,
+         .data_dir = *data});
   }
   return nodes;
 }
@@ -127,11 +131,14 @@ Answer<std::vector<NodeOptions>> nodes_in_etcd(const Folder& folder) {
   FARLIST_TRY(directory);
   const Answer<ClusterSettings> settings = compatible_settings(**directory);
   FARLIST_TRY(settings);
-  const Answer<std::vector<NodeInfo>> known = (*directory)->nodes();
+  const Answer<std::vector<Registration>> known = (*directory)->registrations();
   FARLIST_TRY(known);
   std::vector<NodeOptions> nodes;
-  for (const NodeInfo& node : *known) {
-    if (!node.ended) nodes.push_back(options_of(folder, node, *settings));
+  for (const auto& [node, process, installation] : *known) {
+    if (node.ended || node.is_reservation()) continue;
+    const Answer<NodeOptions> options = options_of(folder, node, *settings);
+    FARLIST_TRY(options);
+    nodes.push_back(*options);
   }
   return nodes;
 }
@@ -141,6 +148,7 @@ Answer<void> await_service(const Folder& folder, std::span<const NodeOptions> no
   Answer<Observer> observer = failure("nobody has looked");
   const auto is_settled = [&](const NodeOptions& node) {
     const Answer<Member> member = folder.member(Role::kNode, *node.id);
+    if (node.is_witness) return true;  // The others serve only if enough witnesses do.
     return observer->answers(*node.id) || (member && !member->ended() && !member->is_up());
   };
   const auto all_serve = [&] {
@@ -153,14 +161,30 @@ Answer<void> await_service(const Folder& folder, std::span<const NodeOptions> no
 
 }  // namespace
 
-NodeOptions options_of(const Folder& folder, const NodeInfo& node,
-                       const ClusterSettings& settings) {
+Answer<NodeOptions> options_of(const Folder& folder, const NodeInfo& node,
+                               const ClusterSettings& settings) {
   NodeOptions options{.machine = node.machine,
                       .id = node.id,
-                      .memory_mib = mib_of(node.regions, settings.region_bytes)};
+                      .memory_mib = mib_of(node.regions, settings.region_bytes),
+                      .is_witness = node.is_witness()};
   if (settings.transport == TransportKind::kTcp) options.listen = node.endpoint;
-  if (node.is_durable) options.data_dir = folder.data_of_node(node.id);
-  return options;
+  if (!node.is_durable) return options;
+  return folder.data_of_node(node.id).map([&](const std::filesystem::path& data) {
+    options.data_dir = data;
+    return options;
+  });
+}
+
+// A process of the same user may be that very node, or its original.
+Answer<void> leave_taken_ports(std::span<NodeOptions> nodes) {
+  Ports ports = Ports::at_an_own_host();
+  for (NodeOptions& node : nodes) {
+    if (!node.listen.starts_with("127.") || is_ours(node.listen)) continue;
+    const Answer<std::string> free = ports.keep_or_draw(node.listen);
+    FARLIST_TRY(free);
+    node.listen = *free;
+  }
+  return {};
 }
 
 Answer<void> revive_directory(const Folder& folder) {
@@ -181,8 +205,9 @@ Answer<void> revive_cluster(const Folder& folder) {
   FARLIST_TRY(settings);
   const auto nodes = *settings ? nodes_in_etcd(folder) : nodes_on_disk(folder);
   FARLIST_TRY(nodes);
-  const auto ended = those_that_have_ended(folder, *nodes);
+  auto ended = those_that_have_ended(folder, *nodes);
   FARLIST_TRY(ended);
+  FARLIST_TRY(leave_taken_ports(*ended));
   const Launcher launcher(folder, ChildLifetime::kDetached);
   if (*settings) {
     FARLIST_TRY(launcher.start_nodes(*ended));

@@ -10,7 +10,10 @@
 namespace farlist {
 
 // What a node of the folder's cluster was started with.
-NodeOptions options_of(const Folder& folder, const NodeInfo& node, const ClusterSettings& settings);
+Answer<NodeOptions> options_of(const Folder& folder, const NodeInfo& node,
+                               const ClusterSettings& settings);
+// Gives a new address to each durable node whose port on the loopback another user has taken.
+Answer<void> leave_taken_ports(std::span<NodeOptions> nodes);
 
 // These two require the folder's lock.
 // If most members of etcd have ended, starts all anew, and then the janitors that have ended.

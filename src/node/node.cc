@@ -332,7 +332,8 @@ Answer<void> Node::begin_keeping(const Errand& errand) {
     keeper_ = std::move(*keeper);
   }
   if (!location.folder().empty()) {
-    FARLIST_TRY(Folder::open(location.folder()).and_then([this](const Folder& folder) {
+    FARLIST_TRY(Folder::open(location.folder()).and_then([&](const Folder& folder) -> Answer<void> {
+      if (scribe_) FARLIST_TRY(folder.note_data_of_node(info_.id, errand.options.data_dir));
       return folder.register_self(Role::kNode, info_.id);
     }));
   }

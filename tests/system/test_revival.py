@@ -152,3 +152,31 @@ def test_recover_brings_it_back_without_the_data_of_etcd(up):
     assert "`farlist recover" in cluster.run(*AGAIN, exits=2)
     cluster.run("recover")
     assert_whole(cluster)
+
+
+def test_its_nodes_leave_ports_that_another_user_has_taken(up):
+    cluster = fill(up(durable=True))
+    before = [node["endpoint"] for node in cluster.status()["nodes"]]
+    cluster.run("down")
+    with listening(STRANGER, before):
+        cluster.run(*AGAIN)
+        assert_whole(cluster)
+    node = cluster.status()["nodes"][0]
+    send(signal.SIGKILL, [node])
+    with listening(STRANGER, [node["endpoint"]]):
+        cluster.restart(0)
+        assert cluster.status()["nodes"][0]["endpoint"] != node["endpoint"]
+
+
+def test_a_node_and_a_witness_that_were_added_come_back_from_their_own_data_folders(up, tmp_path):
+    cluster = fill(up(durable=True))
+    for node, more in (3, []), (4, ["--witness"]):
+        options = "--id", node, "--machine", f"m{node}", "--memory-mib", 4, "--data-dir", tmp_path / f"drive{node}"
+        added = cluster.start("node", *options, *more, stderr=subprocess.PIPE)
+        assert any(" regions at " in line for line in added.stderr)
+    cluster.run("down")
+    cluster.run(*AGAIN)
+    assert_whole(cluster)
+    for node in 3, 4:
+        log = Path(cluster.address, f"logs/node-{node}.log")
+        eventually(log.read_text, lambda text: f"resumes from {tmp_path}/drive{node}" in text)
