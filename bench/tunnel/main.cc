@@ -46,10 +46,12 @@ void add_weather(CLI::App& app, Weather& weather) {
   add_real(app, "--slow-ms", weather.slow_ms, "What they add to a round trip's mean", 0, 10'000);
   CLI::Option* const span =
       add_real(app, "--stall-ms", weather.stall.for_ms, "Stalls once, for so long", 0, 600'000);
-  add_real(app, "--stall-at-s", weather.stall.at_s, "When, in the measured seconds", 0, 86'400)
+  add_real(app, "--stall-at-s", weather.stall.at_s,
+           "When, in the measured seconds; less than 0 is in the warm-up", -86'400, 86'400)
       ->needs(span);
   static const std::map<std::string, Stall::Target> kTargets = {
       {"everything", Stall::Target::kEverything},
+      {"gateways", Stall::Target::kGateways},
       {"machine", Stall::Target::kMachine},
       {"network", Stall::Target::kNetwork}};
   const auto choose = [&](const std::string& name) { weather.stall.target = kTargets.at(name); };

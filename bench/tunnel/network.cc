@@ -70,7 +70,8 @@ class Network::Port final : public fabric::Transport {
     hand_ = hand;
     replies_ = network_.replies_.take(id_, until);
     prefetch_contents(replies_);
-    for (now_ = next_turn(id_, now_); now_ < until; now_ += kTick) {
+    if (program_.is_dead()) replies_ = {};
+    for (now_ = next_turn(id_, now_); now_ < until && !program_.is_dead(); now_ += kTick) {
       if (!network_.links_.is_frozen(machine_, now_)) program_.take_turn();
     }
     FARLIST_CHECK(replies_.empty());

@@ -27,6 +27,8 @@ class Program {
   virtual void take_turn() = 0;
   // Within the poll, when replies have woken their tasks and those have not run yet.
   virtual void note_replies() = 0;
+  // It then takes no more turns, and its replies are dropped.
+  virtual bool is_dead() const = 0;
 
  protected:
   ~Program() = default;

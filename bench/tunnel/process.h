@@ -30,6 +30,9 @@ class Process final : public Program, public floor::Onlooker {
   bool is_busy() const { return jobs_ != 0 || trades_; }
   const Answer<void>& outcome() const { return outcome_; }
 
+  void kill() { is_dead_ = true; }
+
+  bool is_dead() const override { return is_dead_; }
   void take_turn() override;
   void note_replies() override;
   void note_update(const floor::UpdateCounters::FinishedUpdate& update, const Cost& cost) override;
@@ -48,6 +51,7 @@ class Process final : public Program, public floor::Onlooker {
   uint32_t machine_;
   int jobs_ = 0;
   bool trades_ = false;
+  bool is_dead_ = false;
   Answer<void> outcome_;
   std::unique_ptr<floor::UpdateCalls> calls_;
   std::optional<floor::Gateway> gateway_;

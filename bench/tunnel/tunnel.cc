@@ -45,7 +45,7 @@ class Tunnel {
     if (settings_.recording) return play(*settings_.recording);
     FARLIST_TRY(load_books());
     slow_down();
-    trade();
+    FARLIST_TRY(trade());
     audit();
     results_.check(0);
     return {};
@@ -123,7 +123,7 @@ class Tunnel {
     if (settings_.traces) show_trace();
   }
 
-  void trade() {
+  Answer<void> trade() {
     plan_stall();
     for_each_worker([](Process& process, floor::WorkerState& state, auto /*name*/) {
       state.onlooker = &process;
@@ -136,16 +136,17 @@ class Tunnel {
       AsyncClient& client = checkers_[i].client();
       checkers_[i].start(floor::walk_lists(shared_, *shared_.checkers()[i], client, schedule_));
     }
-    show_seconds("warm-up", schedule_.from);
+    FARLIST_TRY(show_seconds("warm-up", schedule_.from));
     if (settings_.traces) for_each_process([](Process& each) { each.tracer->clear(); });
     std::ignore = network_.take_loads();
-    show_seconds("second", schedule_.until);
+    FARLIST_TRY(show_seconds("second", schedule_.until));
     results_.nodes = network_.take_loads();
     if (settings_.traces) show_trace();
     const Nanos limit =
         schedule_.until + floor::from_millis(settings_.weather.stall.for_ms) + kTimeToFinish;
     await(gateways_, limit);
     await(checkers_, limit);
+    return {};
   }
 
   Answer<void> play(const floor::Trace& trace) {
@@ -183,6 +184,12 @@ class Tunnel {
     const Nanos from = floor::from_seconds(stall.at_s);
     const Nanos until = from + floor::from_millis(stall.for_ms);
     std::string target = stall.target == Stall::Target::kNetwork ? "the network" : "everything";
+    if (stall.target == Stall::Target::kGateways) {
+      restart_at_ = schedule_.from + from;
+      results_.fault_records.push_back(
+          {.kind = "kill", .target = "every gateway", .from = from, .until = until});
+      return;
+    }
     if (stall.target == Stall::Target::kMachine) {
       target = fmt::format("machine m{}", links_.middle_machine());
       for_each_worker([&](Process& process, floor::WorkerState& state, auto /*name*/) {
@@ -195,9 +202,28 @@ class Tunnel {
         {.kind = "pause", .target = target, .from = from, .until = until});
   }
 
-  void show_seconds(std::string_view label, Nanos until) {
+  Answer<void> restart_gateways() {
+    advance_to(std::exchange(restart_at_, floor::kNever));
+    for (Process& gateway : gateways_) gateway.kill();
+    dead_gateways_.swap(gateways_);
+    advance_to(network_.now() + floor::from_millis(settings_.weather.stall.for_ms));
+    FARLIST_TRY(connect(gateways_, dead_gateways_.size()));
+    for (size_t i = 0; i < gateways_.size(); ++i) {
+      floor::GatewayState& state = *shared_.gateways()[i];
+      ++state.worker.incarnation;
+      state.worker.onlooker = &gateways_[i];
+      if (settings_.traces) gateways_[i].tracer.emplace(names_);
+      gateways_[i].become_gateway(shared_, state, settings_.calls);
+      gateways_[i].trade(schedule_);
+    }
+    return {};
+  }
+
+  Answer<void> show_seconds(std::string_view label, Nanos until) {
     for (int second = 1; network_.now() < until; ++second) {
-      advance_to(std::min(network_.now() + kSecond, until));
+      const Nanos end = std::min(network_.now() + kSecond, until);
+      if (restart_at_ < end) FARLIST_TRY(restart_gateways());
+      advance_to(end);
       Tally sum;
       Tally of_the_quick;
       for_each_process([&](Process& each) {
@@ -208,6 +234,7 @@ class Tunnel {
       if (settings_.weather.slow_machines == 0) continue;
       show(fmt::format("{:<10} {}\n", " not slow", of_the_quick.describe()));
     }
+    return {};
   }
 
   void show_trace() {
@@ -303,6 +330,7 @@ class Tunnel {
   meter::Cluster cluster_;
   Links links_;
   std::optional<Nanos> slowed_from_;
+  Nanos restart_at_ = floor::kNever;
   floor::Crew crew_;
   Network network_;
   CoroutineNames names_;
@@ -310,6 +338,7 @@ class Tunnel {
   Processes janitors_;
   Processes checkers_;
   Processes gateways_;
+  Processes dead_gateways_;
   Processes readers_;
 };
 

@@ -52,7 +52,8 @@ Nanos Links::time_to_carry(size_t bytes) const {
 
 Nanos Links::after_stall(uint32_t machine, Nanos time) const {
   const bool is_spared =
-      weather_.stall.target == Stall::Target::kMachine && machine != middle_machine();
+      weather_.stall.target == Stall::Target::kGateways ||
+      (weather_.stall.target == Stall::Target::kMachine && machine != middle_machine());
   return time < stall_from_ || is_spared ? time : std::max(time, stall_until_);
 }
 
