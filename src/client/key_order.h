@@ -17,7 +17,7 @@ class KeyOrder {
  public:
   // What a call does with its key. One that has none stands in no convoy. A batch has a *share* in
   // the convoy of each of its keys.
-  enum class Access : uint8_t { kNone, kFind, kUpdate, kShare };
+  enum class Access : uint8_t { kNone, kFind, kCancel, kUpdate, kShare };
 
   // One call's place in its convoy. It must stay where it is from `join` until `leave`.
   struct Place {

@@ -113,6 +113,7 @@ Task<Result<Handle>> Caller::insert(List list, Key key, uint64_t value, uint32_t
 
 Task<Result<void>> Caller::cancel(Handle handle) {
   History::Call& call = begin_in_order("cancel", {handle.list.id, handle.key}, kAnyValue, kNothing);
+  call.absent_from = call.step.began;
   Doubt doubt;
   const Result<void> done =
       co_await watch("cancel", process_.client().cancel(handle, nullptr, if_asked(doubt)));

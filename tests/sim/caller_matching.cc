@@ -6,6 +6,7 @@ namespace farlist::sim {
 Task<Result<Removed>> Caller::remove(List list, Key key, std::optional<uint64_t> expected) {
   History::Call& call =
       begin_in_order("remove", {list.id, key}, expected.value_or(kAnyValue), kNothing);
+  call.absent_from = call.step.began;
   Doubt doubt;
   const Result<Removed> removed =
       co_await watch("remove", process_.client().remove(list, key, expected, nullptr, &doubt));

@@ -57,12 +57,16 @@ bool History::keep_in_order(Call& call) {
 void History::leave_convoy(Call& call) {
   const auto found = convoys_.find({call.process, call.subject});
   if (found == convoys_.end() || std::ranges::count(found->second, &call) == 0) return;
+  const bool leaves_absent =
+      call.step.certain && call.step.after.value_or(call.step.before) == kNothing;
+  const bool may_be_ridden = call.absent_from && (leaves_absent || !call.counts);
   bool is_later = false;
   for (Call* other : found->second) {
     is_later |= other == &call;
     if (other == &call || (!other->is_update && !call.is_update)) continue;
     if (is_later) {
       other->step.began = timeline_.moment();
+      if (other->absent_from && !may_be_ridden) other->absent_from = other->step.began;
     } else if (call.step.certain) {
       timeline_.fail("p{}'s call on {} overtook an earlier one", call.process,
                      show(call.subject.second));
@@ -86,15 +90,16 @@ void History::took_effect(Call& call) {
 void History::only_saw(Call& call, uint64_t value) {
   call.step.before = value;
   call.step.after.reset();
+  if (value == kNothing && call.absent_from) call.step.began = *call.absent_from;
   took_effect(call);
 }
 
 void History::failed(Call& call, Error error) {
   call.step.ended = timeline_.moment();
+  if (error != Error::kUnknown) call.counts = false;
   leave_convoy(call);
-  if (error != Error::kUnknown) {
-    call.counts = false;
-  } else if (call.step.after) {
+  if (error != Error::kUnknown) return;
+  if (call.step.after) {
     doubts_.push_back(&call);
   } else {
     timeline_.fail("p{} was told `unknown` of a call that changes nothing", call.process);

@@ -24,6 +24,10 @@ class History {
     // A take has no key until it ends. If it never does, it may have changed any key that its
     // process has marked meanwhile.
     bool has_key = true;
+    // Of a cancel or a remove: the earliest moment at which it may find its key absent. That can be
+    // before the end of an earlier call which has left the key absent. Its place in the order is
+    // then right behind that call, where the key is absent too (O1).
+    std::optional<Moment> absent_from{};
   };
   // One batch of a walk, which claims to be all there was from `from` to just before `until`.
   struct Walk {

@@ -155,6 +155,39 @@ TEST_F(InOrder, O1_FindDoesNotRideOnASearchThatBeganBeforeItWasMade) {
 }
 
 // These are too many for the history.
+TEST_F(InOrder, O1_CancelDoesNotRideOnOneThatBeganBeforeItWasMade) {
+  story_.pause_after(caller_, Story::read_of(story_.slot_of(30)), Fate::kDelivered);
+  cancel(20);
+  story_.await_cues();
+  Caller& rival = story_.new_puppet();
+  ASSERT_EQ(story_.insert(rival, 20), "ok");
+  cancel(20);
+  process_.resume();
+  EXPECT_THAT(answers(), ElementsAre("absent", "ok"));
+}
+
+TEST_F(InOrder, O1_CancelDoesNotRideOnARemoveThatLeavesTheEntry) {
+  find(10);
+  note(caller_.remove(list_, at(10), 11));
+  cancel(10);
+  note(caller_.remove(list_, at(10)));
+  insert(10);
+  cancel(10);
+  EXPECT_THAT(answers(), ElementsAre("10", "ok", "ok", "absent", "ok", "ok"));
+}
+
+// One after another they would outlast their deadlines. They are too many for the history.
+TEST_F(InOrderOnSlowLink, CancelsOfOneKeyShareASearch) {
+  const List list = story_.run(caller_, client_.create("asks")).value();
+  ASSERT_TRUE(story_.run(caller_, client_.insert(list, at(1), 1)));
+  const Nanos began = timeline_.now();
+  for (int i = 0; i < 500; ++i) note(client_.cancel(list, at(1)));
+  const std::vector<std::string> all = answers();
+  EXPECT_EQ(all.front(), "ok");
+  EXPECT_THAT(std::span(all).subspan(1), Each("absent"));
+  EXPECT_LE(timeline_.now() - began, 20 * kRoundTrip);
+}
+
 TEST_F(InOrder, O3_ThousandTakesAtOnceLoseFewRaces) {
   constexpr uint64_t kTakes = 1000;
   const List list = story_.run(caller_, client_.create("asks")).value();
