@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A list that had answered `no_such_list` came back from a fallback](bugs/dropped-list-comes-back.md)
 - [Clients stayed on direct connections that their own traffic had filled](bugs/direct-on-a-full-link.md)
 - [`accept` took one late reply for an answer](bugs/accept-gives-up-at-a-late-reply.md)
+- [Abandoned fans jammed a busy list's front](bugs/abandoned-fans.md)
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [`recover` and `status` advised giving up data that whole logs had](bugs/advice-gives-up-whole-logs.md)
 - [`accept --last-copy` damaged lists, and named none](bugs/accepted-copy-damages-lists.md)

@@ -24,9 +24,11 @@ add_library(farlist_list STATIC
   crowd/gap.cc
   crowd/intake.cc
   crowd/lifter.cc
+  crowd/nest_lifter.cc
   crowd/paces.cc
   crowd/paver.cc
   crowd/trains.cc
+  crowd/warden.cc
   members/batch_try.cc
   members/bridges.cc
   members/finisher.cc

@@ -9,7 +9,7 @@
 // Most fans lie within one price. A *ladder* has a stone for each price, and parts those who outbid
 // each other.
 //
-//   word: | 0 owner | 1 zero | 2-4 key of stone 0 | 5 shape | 6 zero | 7 claim | 8 and on: stones |
+//   word: | 0 owner | 1 zero | 2-4 key of stone 0 | 5 shape | 6 signature | 7 claim | 8...: stones
 //
 // I1: A fan is linked by one CAS, from some stone on to its last. So if one stone was linked, every
 //     later one is in the list for as long as it is unmarked.
@@ -114,6 +114,8 @@ struct Slices {
 // A copy of a fan, or of some adjacent stones of it.
 class Fan : public WordArray {
  public:
+  static constexpr uint32_t kSignatureWord = Slot::kExtraWord;
+
   // Of the fan that `stone` is in.
   explicit Fan(Pointer stone, uint32_t first = 0, uint32_t end = Slices::kCount) : self_(stone) {
     block = {stone.home(), stone.fan().index() * Geometry::kPageBytes};
@@ -132,6 +134,8 @@ class Fan : public WordArray {
 
   Owner owner() const { return Owner(header[Slot::kOwnerWord]); }
   Claim claim() const { return Claim(header[Slot::kClaimWord]); }
+  // A hint: the last era in which some client meant to lift it, or zero (list/crowd/warden.h).
+  Era signature() const { return header[kSignatureWord]; }
   Slices slices() const {
     return Slices::of({static_cast<int64_t>(header[2]), header[3], header[4]}, header[5]);
   }

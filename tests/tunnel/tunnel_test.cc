@@ -107,6 +107,19 @@ TEST(BusyList, DISABLED_IsWalkedInTimeByASlowMachine) {
   EXPECT_LT(report["walks"]["duration_p99_us"].get<double>(), 2.5e6) << "walks took seconds";
 }
 
+// The gateways die two deadlines before the measured seconds, and the best price then moves away
+// from the fans that they have left. A fill takes 6 round trips without a fault, and took 20 when
+// only the sweep lifted those fans.
+TEST(BusyList, FillsAreCheapAgainSoonAfterAllGatewaysHaveDied) {
+  const Stall deaths = {.target = Stall::Target::kGateways, .at_s = -4, .for_ms = 50};
+  const Report report = blow_at_a_busy_list(
+      {.round_trip_ms = 40, .jitter = 0.05, .stall = deaths},
+      {"seed=247", "cluster.nodes=8", "cluster.memory_mib=64", "books.deepest=1500",
+       "gateways.count=16", "gateways.rate=10000", "checkers.count=0", "ramp_seconds=2",
+       "warmup_seconds=8.5", "seconds=8"});
+  EXPECT_LT(report["fills"]["round_trips_mean"].get<double>(), 13);
+}
+
 // A node that can serve only 4 MB/s stands for one that lacks processor time. Four such nodes bear
 // the load, so five should once one of them has stood still for two seconds.
 TEST(StarvedCluster, DISABLED_FailsNoCallTenSecondsAfterAFault) {

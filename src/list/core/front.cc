@@ -86,7 +86,10 @@ Task<Slot*> Front::find(HarrisList& list, Walker& walker) {
   if (const Slot* const lost = last(); lost != nullptr && lost->link.marked()) pred_.reset();
   for (uint32_t fetches = 0;;) {
     const Reach reach = co_await follow();
-    if (reach == Reach::kEnd) co_return nullptr;
+    if (reach == Reach::kEnd) {
+      unlink_leftovers(list);
+      co_return nullptr;
+    }
     const bool lags = notes_lag();
     if (reach == Reach::kUnread || lags) {
       Task<> step = !lags && ++fetches <= kMostFetches ? fetch() : catch_up(list, walker);
@@ -114,6 +117,7 @@ Front::FanCopy* Front::fan_of(Pointer stone) {
 // Goes on for as long as each stone leads to a later one of the fan, and gives the last.
 Slot Front::pass_stones(FanCopy& copy) {
   const Fan& fan = copy.fan;
+  search_.note_passed(fan);
   const auto same_or_none = [&](Pointer stone) { return !stone || fan.has(stone); };
   const auto room = std::ranges::find_if(entered_, same_or_none);
   if (room != entered_.end() && !*room) *room = at_;
@@ -126,7 +130,10 @@ Slot Front::pass_stones(FanCopy& copy) {
     if (!fan.link(last).marked()) unmarked = last;
     last = next.stone();
   }
-  if (unmarked) pred_ = fan.stone(*unmarked);
+  if (unmarked) {
+    pred_ = fan.stone(*unmarked);
+    marked_passed_ = 0;  // They lie before `pred_`, and so may `at_` if the search ends here.
+  }
   copy.left_at = last;
   return fan.stone(last);
 }
@@ -195,6 +202,7 @@ bool Front::notes_lag() {
 
 // Goes on at an entry that has just been the first, or at the list's end.
 Task<> Front::catch_up(HarrisList& list, Walker& walker) {
+  unlink_leftovers(list);
   pred_.reset();
   seen_.clear();
   at_ = Pointer();
@@ -220,6 +228,13 @@ size_t Front::entries_to_watch() const {
   if (watched_ > 1) return kMostWatched;
   if (watched_ == 0 && !is_outrun()) return 1;  // It is only far.
   return 2 * races_ >= lag_ ? kFewestWatched : kMostWatched;
+}
+
+void Front::unlink_leftovers(HarrisList& list) {
+  if (marked_passed_ == 0 || !pred_) return;
+  if (marked_passed_ > 1 || search_.lingerers().has_lingered(of_, pred_->link, attempt_.era())) {
+    unlink_passed(list);
+  }
 }
 
 // Whoever marked the nodes that lie before `at_` will unlink and retire them, but that may take a

@@ -46,11 +46,10 @@ class Front {
   // until the next call. Null at the end.
   Task<Slot*> find(HarrisList& list, Walker& walker);
 
-  // Tries in the background to unlink the marked nodes between `pred` and where it has stopped.
-  void unlink_passed(HarrisList& list);
+  // Tries in the background to unlink the marked entries between `pred` and where it has stopped,
+  // unless their remover is probably about to. Afterwards there may be no `pred`.
+  void unlink_leftovers(HarrisList& list);
 
-  // How many marked entries lie there.
-  uint32_t marked_passed() const { return marked_passed_; }
   // The node at which it has stopped, if it has read one.
   Slot* last() { return at_ ? copy_of(seen_, at_) : nullptr; }
   // Whether that is the post of an ambush.
@@ -76,6 +75,7 @@ class Front {
   bool notes_lag();
   Task<> catch_up(HarrisList& list, Walker& walker);
   size_t entries_to_watch() const;
+  void unlink_passed(HarrisList& list);
 
   Attempt attempt_;
   Search& search_;
@@ -87,7 +87,7 @@ class Front {
   decltype(Hints::stones) entered_;
   std::optional<Slot> pred_;
   Pointer at_;
-  uint32_t marked_passed_ = 0;
+  uint32_t marked_passed_ = 0;  // Entries, between those two.
   Key reached_ = Key::min();
   bool may_read_ahead_ = false;
   // For an ambush.

@@ -7,8 +7,6 @@ constexpr size_t kMemos = 512;
 // A walk is no quicker among fans, and leaves the cancel to search.
 constexpr uint32_t kMostFetches = 12;
 constexpr uint32_t kCallsSkipped = 4;
-// A single one is usually about to be unlinked by its remover, whose CAS would lose.
-constexpr uint32_t kMarkedWorthAnUnlink = 2;
 
 }  // namespace
 
@@ -47,15 +45,16 @@ Task<std::optional<Result<Entry>>> Peeker::look(Attempt attempt, List list) {
   }
   Memo& memo = memo_of(list);
   memo.hints = {.stones = front.stones()};
+  const std::optional<Slot> pred = front.pred();
+  front.unlink_leftovers(list_);
   if (reach == Front::Reach::kEnd) co_return tl::unexpected(Error::kAbsent);
   if (reach == Front::Reach::kUnread ||
       front.last()->is_conditional()) {  // Only its batch can tell.
     memo.calls_to_skip = kCallsSkipped;
     co_return std::nullopt;
   }
-  memo.last = {*front.last(), *front.pred(), attempt.era()};
+  memo.last = {*front.last(), *pred, attempt.era()};
   memo.hints.slots[0] = memo.last.entry.held();
-  if (front.marked_passed() >= kMarkedWorthAnUnlink) front.unlink_passed(list_);
   co_return memo.last.entry.entry();
 }
 

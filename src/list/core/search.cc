@@ -66,6 +66,8 @@ Attempt::Interrupt Search::fail_as_damaged(Attempt attempt, List list, Pointer n
   return attempt.fail(Error::kLost);
 }
 
+void Search::note_passed(const Fan& fan) { warden_->note_passed(fan); }
+
 bool Search::is_vouched_for(Attempt attempt, const Position& at) {
   return sightings_.vouch_for(at.list, attempt);  // X2
 }
@@ -418,6 +420,8 @@ Task<Pointer> Search::enter_fan(Attempt attempt, Position& at, Pointer to) {
   if (!fan->is_fan_of(at.list) || at.is_out_of_order(fan->slices().key_of(to.stone()))) {
     co_await fail_as_damaged(attempt, at.list, to);
   }
+  // Its own waymarks unlink marked fans by the dozen, and would lose to lifters of single ones.
+  if (!fan->link(fan->first).marked()) note_passed(*fan);
   if (reads_two && (fan->slices().count_up_to(at.key) != next || fan->link(next - 1).marked())) {
     at.misjudged_fan = to;
     co_return to;

@@ -9,9 +9,12 @@
 #pragma once
 
 #include "index/sightings.h"
+#include "list/core/lingerers.h"
 #include "list/core/position.h"
 
 namespace farlist {
+
+class Warden;
 
 class Search {
  public:
@@ -38,12 +41,17 @@ class Search {
   // callers cancel what `first` has shown them all, and each of them waits for the one before (O1).
   void leave_stone(const Position& at);
 
+  // Every reader tells of the fans that it passes, since they may be abandoned (warden.h).
+  void note_passed(const Fan& fan);
+  void set_warden(Warden& warden) { warden_ = &warden; }
+
   // Checks a head that the last run of `read` fetched, and decides its link. Fails with
   // `no_such_list` if the list has ended, or is doomed and the operation does not pass dooms.
   Task<> take_head(const Round& read, List list, Slot& head);
   // For whoever follows hints without `begin`, and has no sighting that vouches for the list (X2).
   // Gives the head.
   Task<Slot> sight(Attempt attempt, List list);
+  Lingerers& lingerers() { return lingerers_; }
   Sightings& sightings() { return sightings_; }
 
   // Whether this attempt may use the index. A damaged index can make a lookup take longer than an
@@ -93,7 +101,9 @@ class Search {
   Memory& memory_;
   Index& index_;
   Sightings& sightings_;
+  Warden* warden_ = nullptr;  // It is built later, since it searches.
   Turns turns_;
+  Lingerers lingerers_;
   bool has_found_damage_ = false;
   bool has_seen_a_closed_list_ = false;
   std::array<Foothold, 16> footholds_;  // The waymarks of lists that have no index to keep them in.

@@ -461,6 +461,7 @@ void Walk::absorb(FanCopy& fan, StepNumber sent_in) {
   for (uint32_t i = fan.first_witnessed; i < fan.end; ++i) fan.known_decided[i] = fan.decided(i);
 
   const bool is_usable = fan.is_hole || fan.is_linked_in(list_);
+  if (is_usable || fan.owner().linked()) search_.note_passed(fan);
   if (is_usable) {
     fan.state = CopyNotes::kUsable;
   } else if (fan.owner().linked()) {
