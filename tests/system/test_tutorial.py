@@ -59,6 +59,18 @@ def test_an_amendment_that_is_refused_changes_nothing(farlist, up):
         assert not lists[code.SELL] and lists["risk"].find((0, 0, 1)) == 0
 
 
+def test_a_bad_order_or_amendment_changes_no_exposure(farlist, up):
+    code = tutorial_roles.functions()
+    with farlist.connect(up().address, deadline_s=PATIENCE_S) as client:
+        lists = code.lists_of(client)
+        code.submit(client, lists, 1, 101, code.BUY, 1000, 500)
+        order = lists[code.BUY].first()
+        for price, quantity in (1000, -500), (-1000, 500), (-1000, -500), (0, 5):
+            pytest.raises(ValueError, code.submit, client, lists, 1, 102, code.BUY, price, quantity)
+            pytest.raises(ValueError, code.amend, client, lists, code.BUY, order, price, quantity)
+        assert list(lists[code.BUY]) == [order] and lists["risk"].find((0, 0, 1)) == 500_000
+
+
 class Role:
     def __init__(self, cluster, folder, *words):
         self.log = folder / f"{len(cluster.children)}.log"
