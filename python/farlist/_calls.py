@@ -158,13 +158,13 @@ def _named(call: int, name: str) -> bytes:
     return _request(call, name=name.encode())
 
 
-def keys_of(requests: bytes) -> set[bytes]:
-    keys = set()
+def keys_of(requests: bytes) -> list[bytes]:
+    keys = []
     for call, key, to in _CALL_AND_KEY.iter_unpack(requests):
         if call in _ON_A_KEY:
-            keys.add(key)
+            keys.append(key)
         if call in (_MOVE, _MOVE_IF):
-            keys.add(key[:8] + to + key[24:])
+            keys.append(key[:8] + to + key[24:])
     return keys
 
 

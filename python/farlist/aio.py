@@ -271,8 +271,9 @@ class Client:
         times on. Such a batch ends within a deadline by itself.
         """
         self._check_loop()
-        is_long = len(requests) > _native.OPEN_IN_A_BATCH * _native.REQUEST_BYTES
-        keys = _calls.keys_of(requests) if is_long or self._last_for_key else set()
+        count = len(requests) // _native.REQUEST_BYTES
+        keys = set(each_key := _calls.keys_of(requests) if count > 1 or self._last_for_key else ())
+        is_long = count > _native.OPEN_IN_A_BATCH or len(keys) < len(each_key)  # One key's calls begin in turn.
         ahead = {self._last_for_key[key] for key in keys if key in self._last_for_key}
         if not is_long and not ahead:
             return await self._submit(requests, receipt)

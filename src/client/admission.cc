@@ -39,6 +39,12 @@ void Admission::join(Shares& shares, Ticket& ticket) {
     order_.join(share);
     if (share.held) ++shares.held;
   }
+  if (shares.keys_if_large() == 0 || (large_batches_.empty() && has_room_for(shares))) {
+    keys_of_batches_ += shares.keys_if_large();
+  } else {
+    large_batches_.push_back(&shares);
+    ++shares.held;
+  }
   ticket.held = shares.held != 0;
 }
 
@@ -46,11 +52,21 @@ void Admission::leave(Shares& shares) {
   for (Shares::Share& share : shares.places) {
     if (KeyOrder::Place* const next = order_.leave(share)) pass_on(*next);
   }
+  keys_of_batches_ -= shares.keys_if_large();
+  while (!large_batches_.empty() && has_room_for(*large_batches_.front())) {
+    Shares& next = *large_batches_.front();
+    large_batches_.pop_front();
+    keys_of_batches_ += next.keys_if_large();
+    free_one(next);
+  }
 }
 
 void Admission::pass_on(KeyOrder::Place& next) {
   if (next.access != KeyOrder::Access::kShare) return release(static_cast<Ticket&>(next));
-  Shares& shares = *static_cast<Shares::Share&>(next).of;
+  free_one(*static_cast<Shares::Share&>(next).of);
+}
+
+void Admission::free_one(Shares& shares) {
   if (--shares.held != 0) return;
   shares.ticket->held = false;
   release(*shares.ticket);

@@ -17,7 +17,9 @@
 // start a wave of inserts, whose queues would delay the next.
 //
 // Before all that, a call waits for the client's earlier calls for its key (key_order.h). It needs
-// no timer meanwhile, since their deadlines come before its own.
+// no timer meanwhile, since their deadlines come before its own. A *large* batch waits likewise
+// while the earlier ones have too many keys. Each key costs as much as a call, so the attempts of
+// all would expire.
 //
 // call_queue.h says which call is next. A call is *stale* once it has waited for an eighth of its
 // deadline. The client is *overloaded* from when a queue with stale calls goes on growing, until it
@@ -41,6 +43,9 @@ namespace farlist {
 
 class Admission {
  public:
+  // Of all the large batches that are not held back for their size.
+  static constexpr size_t kMostKeysOfBatches = 2048;
+
   // A call's operation, with all that its admission needs. Its deadline tells when it was made.
   struct Ticket : Operation, KeyOrder::Place {
     Ticket(Memory& memory, CallKind kind) : Operation(memory, 0, Urgency::kNow), kind(kind) {}
@@ -62,6 +67,8 @@ class Admission {
     std::vector<Share> places;
     Ticket* ticket = nullptr;
     size_t held = 0;
+
+    size_t keys_if_large() const { return places.size() > 4 ? places.size() : 0; }
   };
 
   Admission(Memory& memory, const Allocator& slots, const TakeLines& takes, bool between_machines)
@@ -119,6 +126,10 @@ class Admission {
   }
   void enqueue(TaskFrame waiter, Ticket& ticket);
   void pass_on(KeyOrder::Place& next);
+  void free_one(Shares& shares);
+  bool has_room_for(const Shares& shares) const {
+    return keys_of_batches_ + shares.keys_if_large() <= kMostKeysOfBatches;
+  }
   void release(Ticket& follower);
   void refuse(const CallQueue::Call& call, Nanos now);
   bool must_queue(const Ticket& ticket) const {
@@ -152,6 +163,8 @@ class Admission {
   // When the last turn began, if it left calls waiting for nothing but the next.
   std::optional<Nanos> cut_short_at_;
   KeyOrder order_;
+  size_t keys_of_batches_ = 0;
+  std::deque<Shares*> large_batches_;  // That are held back, oldest first.
   CallQueue queue_;
   size_t size_when_fresh_ = 0;  // Of the queue, when it last had no stale call.
   size_t begun_when_fresh_ = 0;

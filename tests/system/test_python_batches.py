@@ -1,18 +1,21 @@
 """Python's calls for batches, and its client for asyncio."""
 
 import asyncio
+import ctypes
 import importlib
 import inspect
 import pickle
 import re
+import shlex
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE_S, eventually, send
+from harness import PATIENCE_S, command_line, eventually, send
 
 
 @pytest.fixture
@@ -119,6 +122,55 @@ def test_ctrl_c_stops_a_batch_and_leaves_a_beginning_of_it(farlist, up):
         sys.exit(2)"""
     command = [sys.executable, "-c", program, up(memory_mib=64, latency_us=2000).address]
     subprocess.run(command, cwd=Path(farlist.__file__).parents[1], check=True)
+
+
+def test_calls_for_one_key_do_not_use_up_each_others_deadlines(farlist, up):
+    """64 of them take longer than a deadline."""
+    with farlist.connect(up(latency_us=25_000).address, deadline_s=3) as client:
+        book = client.create("a")
+        book.insert((1, 2, 3), 0)
+        book.replace_many(((1, 2, 3), n, n + 1) for n in range(70))
+        assert book.find((1, 2, 3)) == 70
+
+
+def test_a_call_does_not_overtake_a_short_batch_that_repeats_its_key(aio, up):
+    async def story(client):
+        book, key = await client.create("a"), (1, 2, 3)
+        await book.insert(key, 0)
+        calls = book.replace_many((key, n, n + 1) for n in range(5)), book.remove(key)
+        assert await asyncio.gather(*calls) == [None, 5]
+
+    with_client(aio, up(), story)
+
+
+def test_a_batch_goes_on_while_another_thread_keeps_the_gil(farlist, up):
+    cluster, count = up(latency_us=10_000), 3200
+    keeping_the_gil = ctypes.PyDLL(None).system
+    look = shlex.join(command_line("shell", "--cluster", cluster.address, "--deadline-ms", 60_000))
+    awaiting = f"for _ in $(seq 300); do echo count a | {look} | grep -q 'ok {count}' && exit; sleep 0.1; done; exit 1"
+    with farlist.connect(cluster.address, deadline_s=60) as client, ThreadPoolExecutor(1) as pool:
+        book = client.create("a")
+        inserting = pool.submit(book.insert_many, entries(count))
+        eventually(lambda: cluster.script(["first a"]) != ["absent"])
+        assert keeping_the_gil(awaiting.encode()) == 0
+        inserting.result()
+
+
+def test_only_a_few_large_batches_begin_at_once_and_other_calls_pass_the_rest(farlist, aio, up):
+    async def story(client):
+        books, ends = [await client.create(f"book{n}") for n in range(20)], []
+
+        async def note(call, name):
+            await call
+            ends.append(name)
+
+        batches = [client.batch([farlist.Insert(book, key, 1) for key in keys(256)]) for book in books]
+        queued = client.stats()["calls_queued"]
+        await asyncio.gather(*(note(batch, "batch") for batch in batches), note(client.open("book0"), "open"))
+        assert client.stats()["calls_queued"] - queued >= 12 and ends[-1] == "batch"
+        assert [await book.count() for book in books] == [256] * 20
+
+    with_client(aio, up(memory_mib=16), story)
 
 
 def test_both_clients_have_the_same_calls(farlist, aio):

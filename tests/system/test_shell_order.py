@@ -112,6 +112,15 @@ def test_random_scripts_get_the_same_answers_beside_drops(up, seed):
         assert answers(together, lines) == answers(in_turn, lines)
 
 
+@pytest.mark.long
+def test_a_chain_of_moves_does_not_use_up_its_deadlines(up):
+    """Together they take several deadlines."""
+    shell, moves = up(latency_us=5000).shell(deadline_ms=4000, in_flight=1024), range(250)
+    assert [shell.ask(line) for line in ("create a", "insert a 1 0 7 5")] == ["ok", "ok"]
+    shell.tell("\n".join(f"move a 1 {time} 7 1 {time + 1}" for time in moves))
+    assert [shell.hear() for _ in moves] == ["ok 5"] * len(moves)
+
+
 def test_wide_lines_cost_no_more_because_more_are_in_flight(up):
     cluster, names, seconds = up(memory_mib=32), [f"book{number}" for number in range(40 * 256)], {}
     assert set(overlapped(cluster, (f"create {name}" for name in names))) == {"ok"}
