@@ -61,8 +61,9 @@ std::optional<Claim> claim_of(const Call& call) {
     case Answer::kOk:
       return is_update(call) ? effect_of(call, false) : Claim{call.value};
     case Answer::kExists:
-    case Answer::kSelf:
       return Claim{};
+    case Answer::kSelf:
+      return Claim{call.expected};
     case Answer::kAbsent:
       return Claim{kNoValue};
     case Answer::kDiffers:

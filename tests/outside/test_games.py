@@ -7,7 +7,7 @@ import pytest
 from games import GAMES
 from games.transcript import Call
 
-LIST = re.compile(r"\b([a-z]+\.\d|orders|fills)\b")  # Without its prefix.
+LIST = re.compile(r"\b([a-z]+\.\d|orders|fills|quotes|bids|trades)\b")  # Without its prefix.
 
 # A line is `BEGAN-ENDED command -> row | row | answer`. Those that begin at 900 are the final walks.
 # A line with two outputs, `right <> wrong`, must be convicted with the second.
@@ -103,6 +103,47 @@ TRANSCRIPTS = {
         7-8 take orders 4 1 into fills 10 -> error unavailable <> absent
         900-901 walk orders -> entry 0 1 1 50 2 | end 1
         900-901 walk fills -> entry 1 7 2 10 3 | end 1""",
+    ),
+    "moved order is never passed": (
+        "quotes",
+        """
+        1-2 insert quotes 1 1 1 50 2 -> ok
+        1-2 insert quotes 3 2 2 50 3 -> ok
+        3-8 move quotes 1 1 1 0 3 -> ok 50
+        4-7 first quotes -> ok 1 1 1 50 2 <> ok 3 2 2 50 3
+        4-7 first quotes -> ok 0 3 1 50 2 <> absent
+        4-7 take quotes 1 1 -> error unavailable <> absent
+        4-7 take quotes 0 1 -> absent
+        4-7 take quotes 4 1 2 -> self 0 3 1 <> ok 3 2 2 0 50 3
+        4-7 take quotes 4 1 3 -> error unavailable <> self 3 2 2
+        4-7 sweep quotes 1 30 -> error unavailable <> end 0
+        4-7 sweep quotes 4 100 all -> error unavailable <> end 0
+        4-7 sweep quotes 4 101 all into trades 4 -> end 0 <> error exists
+        4-7 take quotes 4 1 1 -> error unavailable <> error exists
+        4-7 post bids 0 5 0 1 0 quotes 1 -> crosses <> ok
+        4-7 post bids 0 6 0 1 0 quotes 0 -> ok
+        4-7 clear quotes 2 listing -> error unknown <> ok 0
+        900-901 walk quotes -> entry 0 3 1 50 2 | entry 3 2 2 50 3 | end 2""",
+    ),
+    "order that a batch moves may be behind only while it can be": (
+        "quotes",
+        """
+        1-2 insert quotes 3 1 1 50 2 -> ok
+        1-2 insert quotes 2 2 2 50 3 -> ok
+        3-6 batch cancel quotes 3 1 1 50 ; insert quotes 0 3 1 50 2 -> ok
+        4-5 first quotes -> ok 2 2 2 50 3
+        7-8 first quotes -> ok 0 3 1 50 2 <> ok 2 2 2 50 3
+        7-8 find quotes 3 1 1 -> absent <> ok 50
+        900-901 walk quotes -> entry 0 3 1 50 2 | entry 2 2 2 50 3 | end 2""",
+    ),
+    "value was once true": (
+        "quotes",
+        """
+        1-2 insert quotes 1 1 1 50 2 -> ok
+        3-4 take quotes 4 1 -> ok 1 1 1 1 49 2 <> ok 1 1 1 1 48 2
+        5-8 take quotes 4 1 2 into trades 2 -> self 1 1 1 49 <> self 1 1 1 19
+        6-7 find quotes 1 1 1 -> ok 49 <> ok 50
+        6-9 clear quotes 2 listing -> entry 1 1 1 49 2 | ok 1 <> entry 1 1 1 49 2 | entry 1 1 1 49 2 | ok 2""",
     ),
 }
 

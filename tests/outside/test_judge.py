@@ -107,9 +107,10 @@ STORIES = {
         [call(1, 0, INSERT, UNANSWERED, 8), walk(7, 8)],
         [SLOW_INSERT, call(2, 6, CANCEL, OK)], [call(1, 6, CANCEL, OK), SLOW_INSERT]),
     "take_trades_with_its_own_customer": (
-        [INSERTED], take(3, 4, SELF, customer=1), take(3, 4, OK, 7, customer=1)),
-    "take_spares_another_customer": ([INSERTED], take(3, 4, OK, 7, customer=2), take(3, 4, SELF, customer=2)),
-    "self_changed_something": ([INSERTED, take(3, 4, SELF, customer=1)], walk(5, 6, ENTRY), walk(5, 6)),
+        [INSERTED], take(3, 4, SELF, 7, 7, customer=1), take(3, 4, OK, 7, customer=1)),
+    "self_has_a_value_that_never_was": ([INSERTED], take(3, 4, SELF, 7, 7, customer=1), take(3, 4, SELF, 6, 6, customer=1)),
+    "take_spares_another_customer": ([INSERTED], take(3, 4, OK, 7, customer=2), take(3, 4, SELF, 7, 7, customer=2)),
+    "self_changed_something": ([INSERTED, take(3, 4, SELF, 7, 7, customer=1)], walk(5, 6, ENTRY), walk(5, 6)),
     "clear_leaves_an_entry": ([*PAIR, call(3, 4, CLEAR, OK, 2)], walk(5, 6), walk(5, 6, ENTRY)),
     "clear_leaves_an_entry_that_was_replaced": (
         [INSERTED, call(3, 6, CLEAR, OK, 1), call(4, 5, REPLACE, OK, 9, 7)], walk(7, 8), walk(7, 8, (KEY, 9))),

@@ -8,5 +8,6 @@ from .bank import Bank
 from .changes import Changes
 from .fills import Fills
 from .keys import Keys
+from .quotes import Quotes
 
-GAMES = {game.__name__.lower(): game for game in (Keys, Changes, Fills, Bank)}
+GAMES = {game.__name__.lower(): game for game in (Keys, Changes, Fills, Bank, Quotes)}

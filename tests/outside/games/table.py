@@ -26,7 +26,7 @@ class Shell:
 
     def __init__(self, launch):
         self.launch, self.process, self.crashes = launch, None, []
-        self.output = self.line = None
+        self.output = self.line = self.own = None
 
     def exchange(self, line):
         with contextlib.suppress(BrokenPipeError):
@@ -35,7 +35,9 @@ class Shell:
         while (said := self.output.readline()).endswith("\n"):
             if said.startswith(ROWS):
                 rows.append(said.strip())
-            elif not (said.startswith("self ") and self.line.startswith("sweep ")):  # That one ends with `end`.
+            elif said.startswith("self ") and self.line.startswith("sweep "):  # That one ends with `end`.
+                self.own = [int(word) for word in said.split()[1:]]
+            else:
                 return rows, said.strip()
         self.end()
         return rows, None
@@ -44,7 +46,7 @@ class Shell:
         if not self.process:
             process = self.launch(stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
             self.output, self.process = open(process.stdout.fileno(), closefd=False), process
-        began, self.line = time.monotonic_ns(), line
+        began, self.line, self.own = time.monotonic_ns(), line, []
         rows, answer = self.exchange(line)
         while answer and answer.startswith("error unknown") and random.random() < 0.8:
             more, truth = self.exchange("resolve")
@@ -52,7 +54,7 @@ class Shell:
                 break
             if not truth.startswith("error"):
                 rows, answer = rows + [row for row in more if row not in rows], truth
-        return Call(began, time.monotonic_ns(), line, answer or "error unknown", rows)
+        return Call(began, time.monotonic_ns(), line, answer or "error unknown", rows, self.own)
 
     def send(self, number):
         if process := self.process:

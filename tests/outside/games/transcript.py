@@ -25,11 +25,14 @@ class Call:
     line: str
     answer: str
     rows: list = ()  # The lines before the answer.
+    own: list = ()  # The numbers after `self`, which a sweep prints before its answer.
 
     def __post_init__(self):
         self.words = self.line.split()
         self.verb = self.words[0]
         self.code, *self.details = self.answer.removeprefix("error ").split()
+        if self.code == "self":
+            self.own = [int(word) for word in self.details]
         self.succeeded = self.code in ("ok", "end")
         self.in_doubt = self.code == "unknown"
 
