@@ -521,6 +521,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The tutorial's `disconnect` never gave up, and `match` hid a resting order](bugs/tutorial-disconnect.md)
 - [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
 - [Ctrl-C or a cancelled task lost listings, fills and doubts](bugs/interrupt-drops-replies.md)
+- [Calls in bulk, and large batches, failed without any fault](bugs/bulk-calls-fail-themselves.md)
+- [A negative order wiped an account's exposure in the tutorial's exchange](bugs/tutorial-negative-order.md)
 - [Ctrl-C lost a fill of the tutorial's matcher](bugs/tutorial-ctrl-c.md)
 - [The tutorial did not name an order that might rest](bugs/tutorial-hides-a-resting-order.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)

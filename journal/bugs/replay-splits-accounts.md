@@ -8,7 +8,7 @@
 
 **Fix.** Both cover the optional column too. The search runs once with that column as a tail, as before, and once with it as a wanted one.
 
-**Cost.** A row that ends with a number in an ignored column before the account is refused, since that number may be the account.
+**Cost.** A row that ends with a number in an ignored column before the account is refused, since that number may be the account. So is an account below 1,000 before a note of three digits, if other notes are text, as a value was before.
 
 **What is left.** If every row has the header's width and a split number, the file is also a sound one with numbers in its notes, and is read so.
 
