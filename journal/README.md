@@ -201,6 +201,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A plain `down` or `up` deleted a durable cluster, and a power cut brought a discarded one back](bugs/folder-says-too-late.md)
 - [Another user, or the host's rules on namespaces, kept a cluster of `up --durable` stopped](bugs/up-could-not-come-back.md)
 - [`recover` made a trading cluster pass for half restored](bugs/recover-revives-a-restore.md)
+- [`recover` forgot a closure, or that a cluster was durable](bugs/recover-revives-old-settings.md)
 - [Another user could keep a durable node from starting](bugs/stranger-locks-the-data-folder.md)
 - [Silent callers used up a node's open files](bugs/stranger-uses-up-the-files.md)
 - [A command went on in the next cluster of its name](bugs/command-meets-a-successor.md)
@@ -399,6 +400,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Machines that were restored together answered until their next routine look at etcd](bugs/restored-together.md)
 - [Nodes that were restored together caught up with their logged beats](bugs/restored-nodes-erased-the-evidence.md)
 - [A node did not ask its hypervisor whether it had been restored](bugs/reloaded-machines.md)
+- [A reboot hid a load from a snapshot](bugs/reboot-hides-a-load.md)
+- [`vouch` and `recover` needed each other, and `vouch` knew no witness](bugs/vouch-needed-a-sound-etcd.md)
 - [A node waited for ever for its only witness, whose disk was gone](bugs/no-witness-left-to-ask.md)
 - [A restart made a durable node forget that it was reloaded](bugs/reload-forgotten-by-a-restart.md)
 - [A dead node could not be retired once its witnesses had been restarted](bugs/retire-after-restarts.md)

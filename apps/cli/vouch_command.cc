@@ -19,11 +19,15 @@ struct Arguments {
 Answer<void> vouch(const Arguments& arguments) {
   const Answer<Location> location = Location::resolve(arguments.cluster);
   FARLIST_TRY(location);
-  const auto directory = location->open_directory(arguments.secret_file, Heed::kObjections);
-  FARLIST_TRY(directory);
-  FARLIST_TRY((*directory)->required_settings());
-  Answer<std::vector<OpenPlea>> pleas = OpenPlea::list(**directory);
+  const auto store = location->open_store(arguments.secret_file, Heed::kNothing);
+  FARLIST_TRY(store);
+  Answer<std::vector<OpenPlea>> pleas = OpenPlea::list(**store);
   FARLIST_TRY(pleas);
+  if (pleas->empty()) {  // The name may be wrong.
+    const auto directory = location->open_directory(arguments.secret_file, Heed::kObjections);
+    FARLIST_TRY(directory);
+    FARLIST_TRY((*directory)->required_settings());
+  }
   std::erase_if(*pleas, [&](auto& plea) { return arguments.node && plea.node != arguments.node; });
   if (pleas->empty()) {
     if (arguments.node) return failure("node {} does not wait for your word", *arguments.node);
@@ -35,7 +39,7 @@ Answer<void> vouch(const Arguments& arguments) {
       fmt::print("Node {} was loaded from a snapshot, and waits.\n", plea.node);
       continue;
     }
-    FARLIST_TRY(plea.grant((*directory)->store()));
+    FARLIST_TRY(plea.grant(**store));
     fmt::print("Node {} may go on.\n", plea.node);
   }
   if (arguments.nothing_was_undone) return {};
@@ -66,7 +70,7 @@ void add_vouch(CLI::App& program) {
   add_secret_option(command, arguments->secret_file);
   add_notes(command, R"(
 A restart does not end that wait, unless the machine loses power within half a second of
-the load.)");
+the load. If etcd was lost or restored too, this comes before `farlist recover`.)");
 }
 
 }  // namespace farlist::cli

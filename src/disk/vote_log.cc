@@ -106,6 +106,12 @@ Group VoteLog::note_beat(uint64_t beat) {
   return open_group_;
 }
 
+void VoteLog::save_soon() {
+  const std::scoped_lock lock(mutex_);
+  wanted_ = std::max(wanted_, open_group_);
+  has_work_.notify_one();
+}
+
 // W12
 bool VoteLog::may_send_beat(Group saved_in) const {
   return synced() >= saved_in || monotonic_now() - Log::kStallsAfter >= busy_since_;

@@ -42,6 +42,8 @@ class VoteLog final : public fabric::Disk, private Log::Host {
   Answer<void> start(const Label& label);
   // For a log that nobody takes over, and that only shows the mark. Before `start`.
   void leave_out_beats() { saves_beats_ = false; }
+  // For words that the node has put into the ledger itself. For any thread.
+  void save_soon();
   // For a cluster that has been shut down.
   Answer<void> discard();
 

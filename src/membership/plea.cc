@@ -3,7 +3,12 @@
 #include <algorithm>
 #include <random>
 
+#include <absl/strings/str_split.h>
+
+#include "base/decimal.h"
 #include "base/log.h"
+#include "directory/rebased_store.h"
+#include "directory/records.h"
 
 namespace farlist {
 namespace {
@@ -15,14 +20,32 @@ constexpr const char* kClosedPlea = "closed";
 
 std::string plea_key(NodeId node) { return fmt::format("{}{}", kPleaPrefix, node); }
 
+// A record that is older than the one that the process has seen says nothing about it.
+Answer<bool> is_known_to_be_over(Store& unheeding, fabric::ClusterId cluster,
+                                 const NodeInfo& pleader) {
+  const Answer<Record> settings = unheeding.get(records::kSettingsKey).map(without_base);
+  FARLIST_TRY(settings);
+  if (settings->version == 0) return false;
+  const Answer<ClusterSettings> present = records::decode_settings(*settings);
+  FARLIST_TRY(present);
+  if (present->cluster_id != cluster) return true;
+  const Answer<Record> held = unheeding.get(records::node_key(pleader.id)).map(without_base);
+  FARLIST_TRY(held);
+  if (held->version == 0 || held->version < pleader.revision) return false;
+  return records::decode_registration(*held).map([&](const Registration& now) {
+    return now.node.ended || now.node.incarnation != pleader.incarnation;
+  });
+}
+
 }  // namespace
 
-void Pleader::tend(fabric::Gate& gate) {
+void Pleader::tend(fabric::Gate& gate, uint64_t revision) {
   const uint64_t generation = gate.generation();
   const bool pleads = !gate.is_vouched_for(generation);
   if (pleads && (!plea_ || plea_->generation != generation)) {
     std::random_device entropy;  // What is in memory is the same after each load of one snapshot.
-    plea_ = {generation, fmt::format("{}\t{}.{}\t", self_.incarnation, entropy(), entropy())};
+    plea_ = {generation, fmt::format("{}\t{}\t{}\t{}.{}\t", cluster_, self_.incarnation, revision,
+                                     entropy(), entropy())};
     log::warn(
         "Node {}'s machine was loaded from a snapshot. It answers nothing until most of its "
         "witnesses confirm that nothing was undone, or you do by `farlist vouch`.",
@@ -46,20 +69,25 @@ void Pleader::tend(fabric::Gate& gate) {
   }
 }
 
-Answer<std::vector<OpenPlea>> OpenPlea::list(ClusterDirectory& directory) {
-  const Answer<std::vector<Record>> records = directory.store().list(kPleaPrefix);
-  FARLIST_TRY(records);
+Answer<std::vector<OpenPlea>> OpenPlea::list(Store& unheeding) {
+  const Answer<std::vector<Record>> listed = unheeding.list(kPleaPrefix);
+  FARLIST_TRY(listed);
   std::vector<OpenPlea> pleas;
-  if (records->empty()) return pleas;
-  const Answer<std::vector<NodeInfo>> nodes = directory.nodes();
-  FARLIST_TRY(nodes);
-  for (const NodeInfo& node : *nodes) {
-    const auto record = std::ranges::find(*records, plea_key(node.id), &Record::key);
-    if (record == records->end() || node.ended || !record->value.ends_with(kOpenPlea)) continue;
-    if (record->value.starts_with(fmt::format("{}\t", node.incarnation))) {
-      pleas.push_back({node.id, *record});
+  for (const Record& record : *listed) {
+    const std::vector<std::string> fields = absl::StrSplit(record.value, '\t');
+    fabric::ClusterId cluster = 0;
+    NodeInfo pleader;
+    if (fields.size() != 5 || fields.back() != kOpenPlea ||
+        !parse_decimal(record.key.substr(kPleaPrefix.size()), pleader.id) ||
+        !parse_decimal(fields[0], cluster) || !parse_decimal(fields[1], pleader.incarnation) ||
+        !parse_decimal(fields[2], pleader.revision)) {
+      continue;
     }
+    const Answer<bool> is_over = is_known_to_be_over(unheeding, cluster, pleader);
+    FARLIST_TRY(is_over);
+    if (!*is_over) pleas.push_back({pleader.id, record});
   }
+  std::ranges::sort(pleas, {}, &OpenPlea::node);
   return pleas;
 }
 

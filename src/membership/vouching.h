@@ -7,6 +7,7 @@
 //      may count anew. A process that resumes from such a log is reloaded too. An heir neither
 //      takes such a ledger over, nor testifies from it, and nobody takes the lock beside it for
 //      proof that the node's memory is gone. A disowned process (G13) leaves the same words.
+//      One that is in doubt (G12) cannot write its log, and leaves a file beside it instead.
 #pragma once
 
 #include <span>

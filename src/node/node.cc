@@ -15,12 +15,14 @@
 #include "base/files.h"
 #include "base/host_port.h"
 #include "base/log.h"
+#include "base/thread.h"
 #include "client/connect.h"
 #include "cluster/etcd_view.h"
 #include "cluster/folder.h"
 #include "cluster/retirement.h"
 #include "directory/etcd_history.h"
 #include "directory/location.h"
+#include "directory/records.h"
 #include "fabric/connect.h"
 #include "fabric/idle_strategy.h"
 #include "fabric/tcp/address.h"
@@ -230,13 +232,13 @@ Answer<void> Node::resume(const Errand& errand) {
   begin_history(memory_, fabric::draw_id());
   gate_->ledger().region(0)[EtcdView::kOffset / sizeof(uint64_t)] = EtcdView::kInUse;
   gate_->use(scribe_->log(), /*is_in_doubt=*/true);
+  FARLIST_TRY(begin_vigil());
   FARLIST_TRY(
       serve(errand, tcp_to_resume(errand.tcp, *storage_)).or_else([this](const std::string& why) {
         storage_->tell_wait(why);
       }));
-  FARLIST_TRY(storage_->await_standing({info_, *gate_, *scribe_, *chronicle_}, [this] {
-    if (pleader_) pleader_->tend(*gate_);
-  }));
+  FARLIST_TRY(
+      storage_->await_standing({info_, *gate_, *scribe_, *chronicle_}, [this] { tend_plea(); }));
   if (!storage_->may_resume()) return {};
   FARLIST_TRY(appoint_coroner(errand.options));
   log::info("Node {} resumes from {}.", info_.id, errand.options.data_dir);
@@ -305,21 +307,23 @@ Answer<void> Node::equip(const Errand& errand, recovery::Report remembered) {
   const Answer<fabric::Vmclock> vmclock = open_vmclock(options);
   FARLIST_TRY(vmclock);
   FARLIST_TRY(make_gate(location, *vmclock));
+  has_vmclock_ = !vmclock->device().empty();
   if (lock_) lock_->name_vmclock(vmclock->device());
   auto unheeding = location.open_store(options.secret_file, Heed::kNothing);
   FARLIST_TRY(unheeding);
   chronicle_.emplace(info_.id, std::move(*unheeding), std::move(remembered));
-  pleader_.emplace(info_, [location = errand.location, secret_file = errand.options.secret_file] {
-    return location.open_store(secret_file, Heed::kNothing);
-  });
+  pleader_.emplace(settings.cluster_id, info_,
+                   [location = errand.location, secret_file = errand.options.secret_file] {
+                     return location.open_store(secret_file, Heed::kNothing);
+                   });
   return {};
 }
 
 // Requires that the directory names this incarnation.
 Answer<void> Node::begin_keeping(const Errand& errand) {
   const auto& [options, location, tcp, directory, settings, storage] = errand;
-  note_vouching();
   if (scribe_) FARLIST_TRY(storage_->end_doubt(info_, *gate_, *scribe_));
+  FARLIST_TRY(begin_vigil());
   if (gate_ && lock_) {
     const Beat resumed = storage ? storage->resumed_beat() : Beat();
     const auto save = [this](const Electorate& electorate) {
@@ -353,7 +357,7 @@ Answer<void> Node::run(ClusterDirectory& directory, Departure& departure) {
     const Answer<bool> can_answer = scribe_ ? storage_->watch(*scribe_) : true;
     FARLIST_TRY(can_answer);
     if (control_.of_node(info_.id).cut_off) continue;
-    if (pleader_) pleader_->tend(*gate_);
+    tend_plea();
     const Answer<NodeInfo> record = record_of(directory, info_.id);
     if (gate_)
       view.note(record.has_value(), directory.store().condition(), gate_->ledger().region(0));
@@ -384,6 +388,7 @@ Answer<void> Node::run(ClusterDirectory& directory, Departure& departure) {
     }
   }
   log::info("Node {} stops on a signal.", info_.id);
+  note_vouching();
   if (!storage_) record_end();
   if (storage_ && tombstone_->is_there()) storage_->discard_log();
   return {};
@@ -446,13 +451,37 @@ Answer<void> Node::check_still_the_node(const Answer<NodeInfo>& record) const {
   return {};
 }
 
+// A reload must be on the disk before a reboot hides it. That takes a thread of its own, since the
+// node's may be waiting for an etcd that is loaded later. It may be repeated.
+Answer<void> Node::begin_vigil() {
+  constexpr Nanos kTimeBetweenLooks = 50 * kMillisecond;
+  note_vouching();
+  if (!has_vmclock_ || vigil_.joinable()) return {};
+  auto thread = start_thread<std::jthread>([this](const std::stop_token& stop) {
+    while (sleep_unless_stopped(kTimeBetweenLooks, stop)) note_vouching();
+  });
+  FARLIST_TRY(thread);
+  vigil_ = std::move(*thread);
+  return {};
+}
+
 // W14
 void Node::note_vouching() {
-  if (scribe_) {
-    storage_->note_vouching(*gate_, scribe_->log());
-  } else if (gate_) {
-    Vouching::of(*gate_, process_).put_in(gate_->ledger().region(0));
-  }
+  if (!gate_) return;
+  if (scribe_) return storage_->note_vouching(*gate_);
+  const std::scoped_lock lock(vouching_mutex_);
+  const std::span<uint64_t> ledger = gate_->ledger().region(0);
+  const Vouching now = Vouching::of(*gate_, process_);
+  const bool is_new = Vouching::in(ledger).boot != now.boot;
+  now.put_in(ledger);
+  if (votes_ && is_new) votes_->save_soon();  // A reloaded node has no beat that would.
+}
+
+void Node::tend_plea() {
+  if (!pleader_ || !chronicle_) return;
+  const recovery::Records& known = chronicle_->memory().latest;
+  const auto own = known.find(records::node_key(info_.id));
+  pleader_->tend(*gate_, own == known.end() ? 0 : own->second.version);
 }
 
 // Gives the last beat. The log of votes then has that, and whether an heir may take them over.

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "cluster/cluster_spec.h"
 #include "cluster/control_block.h"
@@ -80,7 +82,9 @@ class Node {
   Answer<void> check_still_the_node(const Answer<NodeInfo>& record) const;
   Answer<void> settle_in(ClusterDirectory& directory, const NodeInfo& record);
   Answer<void> tend_storage(const Answer<NodeInfo>& record);
+  Answer<void> begin_vigil();
   void note_vouching();
+  void tend_plea();
   Beat stop_keeping();
   void record_end();
 
@@ -104,6 +108,9 @@ class Node {
   std::optional<recovery::Chronicle> chronicle_;
   std::optional<Pleader> pleader_;
   std::unique_ptr<fabric::Server> server_;
+  bool has_vmclock_ = false;
+  std::mutex vouching_mutex_;  // For those words of a ledger without a log.
+  std::jthread vigil_;         // It ends before all that it uses.
 };
 
 }  // namespace farlist

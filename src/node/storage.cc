@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/files.h"
 #include "base/log.h"
 #include "cluster/removal.h"
 #include "cluster/stop_signals.h"
@@ -15,6 +16,8 @@ namespace farlist {
 namespace {
 
 constexpr std::chrono::milliseconds kPauseInDoubt{50};
+// W14. A log that is in doubt takes no group, which could make an old one pass for current.
+constexpr const char* kReloadFile = "reloaded";
 constexpr uint32_t kTimelinessOffset = fabric::kLedgerBytes;
 constexpr uint32_t kElectorateOffset = kTimelinessOffset + sizeof(recovery::Timeliness);
 constexpr size_t kElectorateWords =
@@ -91,6 +94,7 @@ Answer<void> Storage::find_log() {
   if (!found) return refuse_unreadable(folder_, found.error());
   evidence_ = {.has_log = found->file != nullptr, .anchor = found->anchor};
   found_file_ = std::move(found->file);
+  has_reload_file_ = access(path_of(kReloadFile).c_str(), F_OK) == 0;
 
   const fabric::ClusterId own = venue_.settings.cluster_id;
   const std::optional<Archive::Found> archived = Archive::read(folder_);
@@ -238,7 +242,7 @@ Answer<std::unique_ptr<disk::Scribe>> Storage::read_log(fabric::HostGate& gate,
               [this](const Seats& seats) { return whereabouts_of(unvouched_->store(), seats); }};
   signature_ = Signature(id_, gate.ledger().region(0));
   vouching_ = Vouching::in(gate.ledger().region(0));
-  if (vouching_.shows_a_reload_before(Vouching::of(gate, process_))) {
+  if (has_reload_file_ || vouching_.shows_a_reload_before(Vouching::of(gate, process_))) {
     gate.vouch_for(~gate.generation());  // W14. No later load will come to that one.
   }
   return dating_marks(std::make_unique<disk::Scribe>(gate, std::move(found_file_), anchor, image,
@@ -339,7 +343,11 @@ Answer<void> Storage::end_doubt(const NodeInfo& self, fabric::HostGate& gate,
   if (gate.is_in_doubt()) {  // The last process had another clock, and its marks are yet the last.
     scribe.log().put_in_ledger(kTimelinessOffset, std::array<uint64_t, 2>{});
   }
-  note_vouching(gate, scribe.log());
+  {
+    const std::scoped_lock lock(vouching_mutex_);
+    written_log_ = &scribe.log();
+  }
+  note_vouching(gate);  // Before the first group.
   FARLIST_TRY(scribe.start(place_));
   gate.end_doubt();
   return {};
@@ -383,6 +391,7 @@ Answer<std::unique_ptr<disk::Scribe>> Storage::draft_log(NodeId id, fabric::Host
   resumer_ = {};
   electorate_ = {};
   vouching_ = {};
+  written_log_ = nullptr;
   found_file_.reset();
   FARLIST_TRY(check_may_wait());
   const std::optional<Registration> held = directory_->registration(id).value_or(std::nullopt);
@@ -500,10 +509,20 @@ Answer<bool> Storage::watch(disk::Scribe& scribe) {
   return !is_stalled;
 }
 
-void Storage::note_vouching(const fabric::Gate& gate, disk::Log& log) {
+void Storage::note_vouching(const fabric::Gate& gate) {
+  const std::scoped_lock lock(vouching_mutex_);
   const Vouching now = Vouching::of(gate, process_);
-  if (std::exchange(vouching_, now) == now) return;
-  log.put_in_ledger(Vouching::kOffset, std::array{now.boot, now.generation});
+  if (written_log_ != nullptr && std::exchange(vouching_, now) != now) {
+    written_log_->put_in_ledger(Vouching::kOffset, std::array{now.boot, now.generation});
+  }
+  if (now.boot != Vouching::kWithheld) {
+    if (std::exchange(has_reload_file_, false)) unlink(path_of(kReloadFile).c_str());
+  } else if (written_log_ == nullptr && !has_reload_file_) {
+    const Answer<void> saved = write_synced_file(path_of(kReloadFile), "");
+    has_reload_file_ = saved.has_value();
+    static log::RateLimit limit;
+    if (!saved) log::warn(limit, "A reboot would make this node forget a load: {}.", saved.error());
+  }
 }
 
 void Storage::save_electorate(const Electorate& electorate, disk::Log& log) {
@@ -529,6 +548,7 @@ void Storage::discard_log() {
       archive_.discard(*drive_).and_then([this] { return disk::remove_log(*drive_); });
   if (!removed) log::warn("A log that nobody needs stays: {}.", removed.error());
   if (!removed) return;
+  unlink(path_of(kReloadFile).c_str());
   evidence_ = {};
   place_ = disk::Place().at(path_of(disk::kLogName));
 }

@@ -7,6 +7,8 @@
 
 #include <unistd.h>
 
+#include <mutex>
+
 #include "cluster/disk_troubles.h"
 #include "disk/data_folder.h"
 #include "disk/restart.h"
@@ -87,8 +89,8 @@ class Storage {
 
   // To be called every so often. Fails once the drive has, and otherwise gives whether it works.
   Answer<bool> watch(disk::Scribe& scribe);
-  // W14. To be called before the log's first group, and then every so often.
-  void note_vouching(const fabric::Gate& gate, disk::Log& log);
+  // W14. To be called every so often, by any thread, once the log has been read or installed.
+  void note_vouching(const fabric::Gate& gate);
   // For the keeper's thread.
   void save_electorate(const Electorate& electorate, disk::Log& log);
   // To be called after each reading of the node's record, once it has enrolled.
@@ -141,9 +143,12 @@ class Storage {
   Electorate electorate_;      // As the log has it.
   uint64_t confirmed_at_ = 0;  // The revision of the node's record (W16).
   const ProcessIdentity process_ = ProcessIdentity::of(getpid());
-  Vouching vouching_;  // As the log has it.
+  Nanos timely_until_ = 0;  // As the log has it.
 
-  Nanos timely_until_ = 0;  // Likewise.
+  std::mutex vouching_mutex_;         // For the next three.
+  Vouching vouching_;                 // As the log has it.
+  disk::Log* written_log_ = nullptr;  // Null until the doubt has ended.
+  bool has_reload_file_ = false;
 
   NodeId id_ = 0;
   Nanos stalled_for_ = 0;

@@ -31,6 +31,7 @@ class VoteFolder {
   void begin_log(const NodeInfo& self);
   // A beat that was saved may never have been sent, and the record will name the last that was.
   void note_last_beat(Beat beat) { log_->note_beat(beat.word); }
+  void save_soon() { log_->save_soon(); }
   void remove();  // Once the cluster is gone.
 
  private:

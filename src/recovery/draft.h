@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "membership/plea.h"
 #include "membership/waiting.h"
 #include "recovery/reports.h"
 
@@ -24,6 +25,7 @@ class Draft {
   Answer<Waiters> survey_waiters(const Waiters::Filter& of_interest) {
     return Waiters::survey(*store_, of_interest);
   }
+  Answer<std::vector<OpenPlea>> open_pleas() { return OpenPlea::list(*store_); }
   Answer<void> check_not_overtaken();
 
   Answer<Record> get(std::string_view key);

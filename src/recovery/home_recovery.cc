@@ -50,13 +50,18 @@ std::vector<Record> records_of(const SalvagedHomes& homes) {
   return wanted;
 }
 
-Answer<void> complete_directory(Draft& draft, const SalvagedHomes& homes) {
+Answer<void> complete_directory(Draft& draft, const SalvagedHomes& homes, ShownSettings shown) {
   std::vector<Record> wanted = records_of(homes);
-  // The nodes may not have heard of the founding yet. It must not be begun again (R19).
   Answer<ClusterSettings> settings =
       draft.get(records::kSettingsKey).and_then(records::decode_settings);
   FARLIST_TRY(settings);
-  settings->bootstrapped |= !homes.empty();
+  if (!settings->bootstrapped && !homes.empty()) {  // The founding must not be begun again (R19).
+    settings->bootstrapped = true;
+    settings->is_durable |= shown.is_durable;
+  }
+  if (shown.is_closed && settings->phase.lets_clients_in()) {
+    settings->phase = {Phase::kClosing, fabric::draw_id()};
+  }
   wanted.push_back({std::string(records::kSettingsKey), records::encode(*settings)});
   FARLIST_TRY(draft.put(wanted));
   const Answer<uint64_t> generation = draft.generation();
@@ -103,6 +108,7 @@ Answer<Summary> HomeRecovery::run() {
       until = monotonic_now() + kPatience;  // Some may have lacked their leases for want of this.
       continue;
     }
+    note_settings(*found, plans);
     const size_t due = plans.size();
     std::vector<Salvaged> moved = parts_.engine.run(salvage_.carry_out(std::move(plans)));
     for (Salvaged& home : moved) done_[home.route.home] = std::move(home);
@@ -133,6 +139,7 @@ Answer<std::optional<Findings>> HomeRecovery::look(const Records& records, Wait 
     const Answer<NodeFinding> known = recall(node);
     FARLIST_TRY(known);
     findings.nodes[node.id] = *known;
+    if (node.is_durable) durable_.insert(node.id);
     // Anew each time, which ends any suspicion of it.
     if (!node.ended) parts_.engine.memory().batcher().introduce(asked.emplace_back(node));
   }
@@ -197,6 +204,25 @@ Answer<void> HomeRecovery::check_safe(const std::vector<HomePlan>& plans) const 
                  waiters.empty() ? "--give-up-data records them as lost" : waiters.describe());
 }
 
+// Only the current copies count. Another may date from an earlier closure, and a node without any
+// may have joined with the wrong options.
+void HomeRecovery::note_settings(const Findings& findings, const std::vector<HomePlan>& plans) {
+  std::set<std::pair<NodeId, RegionId>> closed;
+  for (const RegionFinding& region : findings.regions) {
+    const Site site = region.copy.site;
+    if ((region.min_era & fabric::kClosedBit) != 0) closed.emplace(site.node, site.region);
+  }
+  const auto is_closed = [&](const Copy& copy) {
+    return closed.contains({copy.site.node, copy.site.region});
+  };
+  for (const HomePlan& plan : plans) {
+    if (plan.next.at.lost()) continue;
+    shown_.is_durable |= durable_.contains(plan.kept.site.node);
+    shown_.is_closed |= is_closed(plan.kept) ||
+                        (plan.outcome == Outcome::kPair && plan.other && is_closed(*plan.other));
+  }
+}
+
 // A node whose ledger answers is spared, even if it shows no keys. It may only lack its lease.
 Answer<void> HomeRecovery::retire_the_silent() {
   FARLIST_CHECK(parts_.options.gives_up_data);
@@ -249,7 +275,7 @@ Answer<Summary> HomeRecovery::record() {
     summary.unproven += static_cast<size_t>(at.unproven);
     summary.alone += static_cast<size_t>(!at.lost() && !at.unproven && !at.mirror.exists());
   }
-  FARLIST_TRY(complete_directory(parts_.draft, done_));
+  FARLIST_TRY(complete_directory(parts_.draft, done_, shown_));
   return summary;
 }
 

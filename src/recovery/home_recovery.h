@@ -16,8 +16,14 @@ using SalvagedHomes = std::map<HomeId, Salvaged>;
 bool transcripts_fit(const SalvagedHomes& homes);
 // Each transcript comes before the placement that needs it (R14).
 std::vector<Record> records_of(const SalvagedHomes& homes);
+
+// What the homes show of the settings. The nodes only poll those, and may have missed the last put.
+struct ShownSettings {
+  bool is_durable = false;
+  bool is_closed = false;  // Some home is (Q1).
+};
 // Step 4 of recovery.h.
-Answer<void> complete_directory(Draft& draft, const SalvagedHomes& homes);
+Answer<void> complete_directory(Draft& draft, const SalvagedHomes& homes, ShownSettings shown = {});
 
 class HomeRecovery {
  public:
@@ -45,6 +51,7 @@ class HomeRecovery {
   Answer<std::vector<Placement>> remembered_placements();
   Answer<NodeFinding> recall(const NodeInfo& node) const;
   Answer<void> check_safe(const std::vector<HomePlan>& plans) const;
+  void note_settings(const Findings& findings, const std::vector<HomePlan>& plans);
   Answer<void> retire_the_silent();
   std::string silent_machines() const;
   Answer<void> give_up_fallbacks();
@@ -53,7 +60,9 @@ class HomeRecovery {
   const Parts parts_;
   Salvage salvage_;
   std::vector<NodeInfo> silent_;  // As of the last look.
+  std::set<NodeId> durable_;
   SalvagedHomes done_;
+  ShownSettings shown_;
   bool has_retired_ = false;
 };
 

@@ -44,6 +44,7 @@ struct RegionFinding {
   uint64_t note = 0;  // A StandbyNote, or blank.
   uint64_t era_word = 0;
   PartnerNote::Words partner{};
+  uint64_t min_era = 0;  // With the home's door.
 };
 
 struct Findings {

@@ -204,6 +204,19 @@ Answer<Summary> recover_from_nodes(const Options& options, const Location& locat
   return may_be_in_doubt ? with_note(std::move(summary), kAfterAPowerCut) : summary;
 }
 
+// Their ledgers answer nobody (G9), which may be all that is behind the `error`.
+std::string naming_the_reloaded(Draft& draft, const std::string& error) {
+  std::vector<NodeId> nodes;
+  for (const OpenPlea& plea : draft.open_pleas().value_or(std::vector<OpenPlea>())) {
+    nodes.push_back(plea.node);
+  }
+  if (nodes.empty()) return error;
+  return fmt::format(
+      "the nodes {} were loaded from snapshots, and answer nothing. Run `farlist vouch` first. As "
+      "it is, {}",
+      fmt::join(nodes, ", "), error);
+}
+
 }  // namespace
 
 Answer<Summary> recover(const Options& options) {
@@ -224,6 +237,7 @@ Answer<Summary> recover(const Options& options) {
     return with_note(rebuild_from(*host, *draft), kHalfDone);
   }
   Answer<Summary> summary = recover_from_nodes(options, *location, *draft);
+  if (!summary) summary = failure("{}", naming_the_reloaded(*draft, summary.error()));
   draft->end();
   return summary;
 }

@@ -42,12 +42,15 @@ Task<Salvage::Sight> Salvage::look(std::vector<NodeInfo> nodes) {
   Batch batch(memory_.batcher());
   static_assert(offsetof(RegionFinding, era_word) == offsetof(RegionFinding, note) + kWordBytes);
   static_assert(offsetof(RegionFinding, partner) == offsetof(RegionFinding, era_word) + kWordBytes);
+  static_assert(offsetof(RegionFinding, min_era) ==
+                offsetof(RegionFinding, partner) + Geometry::kPartnerNoteWords * kWordBytes);
   for (RegionFinding& region : sight.regions) {
     if (region.copy.key.state() <= FenceKey::kStandby) continue;
     batch.add(region.copy, kTimeless, &region.note)
         .read(header::kStandby)
         .read(header::kEra)
-        .read(regions_.geometry().partner_note(), Geometry::kPartnerNoteWords);
+        .read(regions_.geometry().partner_note(), Geometry::kPartnerNoteWords)
+        .read(header::kMinEra);
   }
   if (batch.size() == 0) co_return sight;
   const bool served = co_await batch.run();
