@@ -98,8 +98,11 @@ Answer<void> Storage::find_log() {
 
   const fabric::ClusterId own = venue_.settings.cluster_id;
   const std::optional<Archive::Found> archived = Archive::read(folder_);
-  is_founded_ = venue_.settings.bootstrapped || (archived && archived->settings.cluster_id == own &&
-                                                 archived->settings.bootstrapped);
+  const Answer<std::optional<ClusterSettings>> held = directory_->settings();
+  FARLIST_TRY(held);
+  remembers_founding_ =
+      archived && archived->settings.cluster_id == own && archived->settings.bootstrapped;
+  may_be_founded_ = remembers_founding_ || venue_.settings.bootstrapped || !held->has_value();
   const disk::Label label = evidence_.anchor.value_or(disk::Anchor()).label;
   if (evidence_.anchor && label.cluster != own) {
     if (!is_shut_down(label, venue_.cluster)) return refuse_other_cluster(folder_, label);
@@ -139,7 +142,7 @@ Answer<void> Storage::apply_as(disk::Applicant applicant) {
       return refuse_other_cluster(folder_, label);
     FARLIST_TRY(check_may_wait());
     const Answer<bool> is_let_go =
-        is_founded_ ? has_let_go(*directory_, *ledgers_, owner().value_or(NodeInfo())) : true;
+        may_be_founded_ ? has_let_go(*directory_, *ledgers_, owner().value_or(NodeInfo())) : true;
     evidence_.is_let_go = is_let_go.value_or(false);
     if (evidence_.is_let_go) break;
     tell_wait(right_options());
@@ -192,7 +195,7 @@ Answer<void> Storage::check_may_wait() {
 }
 
 void Storage::tell_wait(std::string reason) {
-  wait_.reason = is_founded_ ? std::move(reason) : "";
+  wait_.reason = may_be_founded_ ? std::move(reason) : "";
   if (bulletin_) bulletin_->post(wait_);
 }
 
@@ -361,7 +364,7 @@ Answer<void> Storage::await_settings() {
     FARLIST_TRY(check_may_wait());
     Answer<ClusterSettings> held = directory_->required_settings();
     if (held && held->cluster_id == venue_.settings.cluster_id) {
-      if (held->bootstrapped || !is_founded_) return {};
+      if (held->bootstrapped || !remembers_founding_) return {};
       held = failure("etcd is as it was before the founding. Run `farlist recover`");
     }
     if (held || tombstone.is_there()) return failure("its cluster is gone");

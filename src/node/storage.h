@@ -127,8 +127,9 @@ class Storage {
   disk::Applicant applicant_;
   disk::Evidence evidence_;
   std::string damage_;
-  bool was_named_ = false;   // The directory had the old log's incarnation, and not as retired.
-  bool is_founded_ = false;  // As etcd or the chronicle says.
+  bool was_named_ = false;  // The directory had the old log's incarnation, and not as retired.
+  bool remembers_founding_ = false;
+  bool may_be_founded_ = false;  // The chronicle may be too old to remember it, and etcd lost.
   std::unique_ptr<ClusterDirectory> unvouched_;
   std::unique_ptr<Ledgers> ledgers_;
   Resumer resumer_;
