@@ -343,6 +343,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Nodes that ran out of open files shut every newcomer out, in silence](bugs/node-out-of-files.md)
 - [A node registered in a backup of etcd from when it was stopped](bugs/node-registers-in-an-old-etcd.md)
 - [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
+- [An old disk passed for current beside an older record of its witnesses](bugs/old-record-names-old-witnesses.md)
 - [One start under another name or address put a needed log aside](bugs/options-displace-a-log.md)
 - [On shared memory a restored etcd was believed](bugs/old-etcd-on-shm.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)

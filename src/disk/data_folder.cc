@@ -75,9 +75,9 @@ Answer<Place> Place::of(std::filesystem::path path) {
   struct stat status {};
   if (stat(path.c_str(), &status) == 0) {
     return Place(std::move(path),
-                 {status.st_dev, status.st_ino, static_cast<uint64_t>(status.st_size)});
+                 Identity{status.st_dev, status.st_ino, static_cast<uint64_t>(status.st_size)});
   }
-  if (errno == ENOENT) return Place(std::move(path), {});
+  if (errno == ENOENT) return Place(std::move(path), std::nullopt);
   return system_failure("cannot find {}", path.string());
 }
 

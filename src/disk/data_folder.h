@@ -47,7 +47,7 @@ class Place {
   Place() = default;
   static Answer<Place> of(std::filesystem::path path);
 
-  bool has_file() const { return file_ != Identity(); }
+  bool has_file() const { return file_.has_value(); }
   // The same file, after it has been renamed.
   Place at(std::filesystem::path path) const { return {std::move(path), file_}; }
   // Fails unless the path still leads there.
@@ -56,10 +56,11 @@ class Place {
  private:
   using Identity = std::array<uint64_t, 3>;  // Its device, its number and its size.
 
-  Place(std::filesystem::path path, Identity file) : path_(std::move(path)), file_(file) {}
+  Place(std::filesystem::path path, std::optional<Identity> file)
+      : path_(std::move(path)), file_(file) {}
 
   std::filesystem::path path_;
-  Identity file_{};
+  std::optional<Identity> file_;
 };
 
 }  // namespace farlist::disk

@@ -74,8 +74,12 @@ bool has_waiver(Store& store, const NodeInfo& process) {
 Answer<Term> Term::of(ClusterDirectory& directory, const NodeInfo& process) {
   const Answer<Enrolment> held = Enrolment::of(directory, process);
   FARLIST_TRY(held);
-  return look_up(directory, held->record.witnesses).map([&](const SeatNews& news) {
-    Term term{held->record, held->record.witnesses, news.ended, news.gone};
+  return with(directory, held->record);
+}
+
+Answer<Term> Term::with(ClusterDirectory& directory, const LeaseRecord& record) {
+  return look_up(directory, record.witnesses).map([&](const SeatNews& news) {
+    Term term{record, record.witnesses, news.ended, news.gone};
     news.apply_to(term.witnesses);
     return term;
   });

@@ -36,6 +36,7 @@ struct Term {
   Seats gone;       // As in SeatNews.
 
   static Answer<Term> of(ClusterDirectory& directory, const NodeInfo& process);
+  static Answer<Term> with(ClusterDirectory& directory, const LeaseRecord& record);
   bool is_quorum(const Seats& in_favour) const;  // Together with the record.
   Seats missing_from(const Seats& in_favour) const;
 };

@@ -105,9 +105,14 @@ Answer<Standing> Resumer::find_standing(ClusterDirectory& unvouched, ClusterDire
     FARLIST_TRY(settled);
     return settled->value_or(Standing::kUnknown);
   }
-  const Poll poll = ask_witnesses(*this, own, term->witnesses, ledgers);
-  const bool is_carried = term->is_quorum(poll.in_favour);
-  return poll.verdict(is_carried, term->missing_from(poll.in_favour), has_operators_word);
+  const Answer<Term> of_disk = Term::with(unvouched, lease());  // W20
+  FARLIST_TRY(of_disk);
+  const Poll poll =
+      ask_witnesses(*this, own, either_of(term->witnesses, of_disk->witnesses), ledgers);
+  const bool is_carried = term->is_quorum(poll.in_favour) && of_disk->is_quorum(poll.in_favour);
+  const Seats missing =
+      either_of(term->missing_from(poll.in_favour), of_disk->missing_from(poll.in_favour));
+  return poll.verdict(is_carried, missing, has_operators_word);
 }
 
 Answer<Standing> Resumer::find_standing_alone(Ledgers& ledgers) const {

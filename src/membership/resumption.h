@@ -16,6 +16,8 @@
 //      can be helped. So the process names its address (waiting.h) only once neither etcd nor a
 //      witness has objected, and nobody else answers for it at the old one. Witnesses are asked at
 //      both, and either can object. The node's record gets the address only after the resumption.
+// W20: The record may be an old etcd's, and name witnesses that the process had left. So those that
+//      the disk names last must have a quorum too. Mostly they are the same.
 #pragma once
 
 #include <functional>

@@ -179,6 +179,22 @@ TEST(Disks, W10_OldEtcdCostsNoGoodLog) {
   EXPECT_EQ(story.node(1).info().incarnation, heir);
 }
 
+// The old record names witnesses that were switched off before the disk was copied.
+TEST(Disks, W20_OldDiskIsNotBorneOutByTheWitnessesOfAnOlderRecord) {
+  Durable story(5);
+  const State& old = story.etcd.state();
+  story.set_state(3, Is::kVanished);
+  story.set_state(4, Is::kVanished);
+  story.run_until([&] { return story.node(0).lease().witnesses().size() == 2; });
+  story.run_for(kSecond);
+  story.lose_a_write_and_the_power(0);
+  story.cut_all();
+  story.etcd.put_back(old);
+  for (const NodeId id : {0, 3, 4}) story.start(id);
+  story.run_for(10 * kSecond);
+  EXPECT_TRUE(story.is_in_doubt(0));
+}
+
 TEST(Disks, L13_PowerCutJustAfterABeatCostsNoLog) {
   Durable story(3);
   for (int cut = 0; cut < 5; ++cut) {
