@@ -13,7 +13,7 @@ namespace farlist {
 inline void begin_history(fabric::NodeMemory& memory, uint64_t seed) {
   const Geometry geometry(static_cast<uint32_t>(memory.region_bytes()));
   Random random(seed);
-  for (RegionId id = 0; id < memory.regions(); ++id) {
+  for (size_t id = 0; id < memory.regions(); ++id) {
     const std::span<uint64_t> words = memory.region(id);
     const bool is_in_use = words[header::kFenceKey / kWordBytes] != 0;
     if (is_in_use) words[geometry.history() / kWordBytes] = random.next();
