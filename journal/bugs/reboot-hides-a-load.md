@@ -10,4 +10,4 @@
 
 **Cost.** Twenty wake-ups a second, on machines that have a vmclock.
 
-**Test.** `test_a_load_*` in `test_late_news.py`.
+**Test.** `test_a_load_*` in `test_late_news.py` and `test_reloads.py`.

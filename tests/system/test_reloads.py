@@ -4,6 +4,7 @@ No machine is restored. A file stands in for each node's /dev/vmclock0, and the 
 """
 
 import struct
+import time
 from subprocess import PIPE
 
 import pytest
@@ -96,6 +97,22 @@ def test_an_heir_takes_over_no_votes_that_were_loaded_and_not_vouched_for(cluste
     first = record(cluster, "nodes/0").split("\t")[10]
     assert ledger_after_a_restart(7) == first
     assert ledger_after_a_restart(8) != first
+
+
+@pytest.mark.long
+def test_a_load_is_saved_with_the_votes_though_the_node_beats_no_more(cluster):
+    first = record(cluster, "nodes/0").split("\t")[10]
+    cluster.end_janitor_at_rest()
+    reload(cluster, range(3), 8)
+    await_pleas(cluster, 3)
+    time.sleep(2)  # For the sync.
+    power_off(cluster, 0)
+    write_vmclock(cluster.folder / "vmclock0", 7)  # After a reboot it counts anew.
+    cluster.run("vouch", "--nothing-was-undone")
+    start(cluster, 0)
+    cluster.start_janitor()
+    await_service(cluster)
+    assert record(cluster, "nodes/0").split("\t")[10] != first
 
 
 def retire_on_a_clone(cluster):
