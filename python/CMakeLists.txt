@@ -12,7 +12,7 @@ set_target_properties(farlist_python PROPERTIES
 
 configure_file(../pyproject.toml pyproject.toml COPYONLY)
 configure_file(setup.py.in setup.py @ONLY)
-foreach(file __init__.py _calls.py _lists.py _log.py _native.pyi _values.py aio.py client.py
+foreach(file __init__.py _calls.py _cancels.py _lists.py _log.py _native.pyi _values.py aio.py client.py
     errors.py py.typed steps.py)
   configure_file(farlist/${file} farlist/${file} COPYONLY)
 endforeach()

@@ -4,19 +4,21 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/time.h"
+
 namespace farlist::cli {
 
-// A second signal ends the process at once. One that is ignored stays so.
+// A second Ctrl-C ends the process at once. A signal that is ignored stays so.
 class CtrlC {
  public:
   static void watch() {
     struct sigaction action {};
     sigaction(SIGINT, nullptr, &action);
     if (action.sa_handler != SIG_DFL) return;
-    action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+    action.sa_flags = SA_RESTART;
     action.sa_handler = [](int /*number*/) {
-      has_come_ = true;
-      if (!is_put_off_) std::raise(SIGINT);
+      if (!has_come()) came_at_ = monotonic_now();
+      if (!is_put_off_ || monotonic_now() - came_at_ > kLongestEcho) end();
     };
     sigaction(SIGINT, &action, nullptr);
   }
@@ -24,13 +26,21 @@ class CtrlC {
   // Does not return if the signal has come, and is no longer put off.
   static void put_off(bool is_so) {
     is_put_off_ = is_so;
-    if (!is_so && has_come_) std::raise(SIGINT);
+    if (!is_so && has_come()) end();
   }
-  static bool has_come() { return has_come_; }
+  static bool has_come() { return came_at_ != 0; }
 
  private:
+  // `timeout` sends its one signal to the process, and then to the whole group.
+  static constexpr Nanos kLongestEcho = 200 * kMillisecond;
+
+  static void end() {
+    std::signal(SIGINT, SIG_DFL);
+    std::raise(SIGINT);
+  }
+
   static inline std::atomic<bool> is_put_off_ = false;
-  static inline std::atomic<bool> has_come_ = false;
+  static inline std::atomic<Nanos> came_at_ = 0;
 };
 
 }  // namespace farlist::cli

@@ -15,4 +15,11 @@ Blocking the signal would not do, since another thread then takes it, and the ha
 
 **What is left.** A signal can also strike in the caller's own code, between the return and the use of a result. `resolve` then raises `Invalid`. The shell still ends at once by SIGTERM.
 
+**A tester of the fix** found these gaps:
+
+- `resolve` followed an exception's context, and so told of an earlier call. It now follows only causes.
+- A `resolve` that ended `Unavailable` had fills, which its repetition told again.
+- `gather` raises one child's CancelledError for all, and `wait_for` before 3.12 drops its child's. `_cancels.py` links those as asyncio cancels the calls, and `resolve` raises `Incomplete` for several. What `gather`'s children had already returned is lost by asyncio itself.
+- `timeout -s INT` signals twice, which the shell took for two Ctrl-Cs. A second signal now counts only after 200 ms. No test can keep to that on crowded cores, so only the tester's script shows it.
+
 **Test.** `test_interrupted_calls.py`, which strikes once and twice at every point of each kind of call where a handler can run. It failed before.

@@ -9,7 +9,7 @@ from __future__ import annotations
 import itertools
 import struct
 from collections.abc import Callable, Generator, Iterable, Iterator
-from typing import Final, TypeVar, Union
+from typing import Any, Final, TypeVar, Union
 
 import numpy as np
 
@@ -50,6 +50,7 @@ _STEP: Final = 12
 
 Steps = Generator[bytes, list[Reply], T]
 RECEIPT = "_farlist_receipt"  # The attribute under which an exception has the receipt of the call that it has ended.
+TOLD = "_farlist_told"  # Likewise, how many of that call's fills another exception has.
 
 # As in farlist/c.h.
 _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
@@ -93,6 +94,10 @@ class Receipt:
     replies: list[Reply] = []  # Empty while those are open.
     cancelled: list[Entry] | None = None  # Gets the listing of a clear.
     resolving: BaseException | None = None  # What a `resolve` was asked about.
+    # Of a cancelled call (_cancels.py): its task, the calls that were cancelled with it, and whether by `gather`.
+    task: Any = None
+    together: list[Receipt] = []
+    is_gathered = False
 
     @classmethod
     def of_clear(cls, cancelled: list[Entry] | None) -> Receipt:
@@ -109,6 +114,9 @@ class Receipt:
     def call(self) -> int:
         return int(_CALL_AND_KEY.unpack_from(self.requests)[0]) if self.requests else 0
 
+    def is_of_an_update(self) -> bool:
+        return self.call() in _UPDATES
+
     def is_open(self) -> bool:
         return bool(self.requests) and not self.replies
 
@@ -122,13 +130,15 @@ class Receipt:
 
 
 def origin_of(exception: BaseException) -> Receipt | Unknown:
-    """A timeout of asyncio's, or a second signal's exception, only links to what has ended the call."""
+    """A timeout of asyncio's has what ended the call as its cause. A context may be of any earlier call."""
     link: BaseException | None = exception
-    while isinstance(link, BaseException) and not isinstance(link, Error):
+    while isinstance(link, BaseException):
         receipt: Receipt | None = vars(link).get(RECEIPT)
         if receipt is not None:
             return receipt if receipt.resolving is None else origin_of(receipt.resolving)
-        link = link.__cause__ or link.__context__
+        if isinstance(link, Error):
+            break
+        link = link.__cause__
     if isinstance(link, Unknown):
         return link
     raise Invalid("this is neither an `Unknown` nor an exception that has interrupted a call")
@@ -403,9 +413,11 @@ def resolve(exception: BaseException) -> Steps[Resolved]:
     origin = origin_of(exception)
     if isinstance(origin, Unknown):
         return (yield from _resolve_doubt(origin.doubt))
-    untold = origin.fills()[len(getattr(exception, "fills", ())) :]
+    untold = origin.fills()[len(getattr(exception, "fills", ())) + vars(exception).get(TOLD, 0) :]
     try:
         further = yield from _resolve_interrupted(origin)
+    except Unavailable:
+        raise  # Its repetition will tell the fills.
     except Error as error:
         if untold and isinstance(error, NotDone):
             return untold

@@ -9,6 +9,10 @@ its CancelledError, or the TimeoutError that came of it, to `resolve`. A sweep, 
 with `cancelled`, first go on to their end, unless they are cancelled again. The
 CancelledError then has the sweep's `fills`, and `cancelled` is filled.
 
+If it has cancelled a `gather`, or several calls of a TaskGroup, `resolve` raises `Incomplete`,
+whose `errors` have an `Unknown` for each update. asyncio drops the results of the calls that
+had ended by then, so keep those in each call's own task.
+
 Of a cancelled `_many` call, no more begin. A call for a key of an open `_many` call
 waits for that, within its deadline.
 """
@@ -19,13 +23,14 @@ import asyncio
 import functools
 import math
 import os
+import sys
 import threading
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextvars import Context
 from typing import Any, TypeVar
 
-from . import _calls, _native, _values
+from . import _calls, _cancels, _native, _values
 from ._calls import Receipt
 from ._lists import BaseList, number_of, records_of, walks_of
 from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Changes, Entry, Level, Taken
@@ -135,6 +140,7 @@ class _Awaited(asyncio.Future[None]):
     """
 
     wakings: Sequence[tuple[Callable[[Any], object], Context]] = ()  # Until the task has gone on.
+    receipt: Receipt | None = None
 
     def deliver(self) -> None:
         # To note them in `add_done_callback` would let a handler raise within the task's own step.
@@ -142,6 +148,8 @@ class _Awaited(asyncio.Future[None]):
         self.set_result(None)
 
     def cancel(self, msg: object = None) -> bool:
+        if self.receipt is not None:
+            _cancels.note_cancel(self.receipt, sys._getframe(1))
         if self.wakings:
             self.get_loop().call_soon(self._wake_if_asleep)  # Behind the waking, if that is queued.
         return super().cancel(msg)
@@ -238,24 +246,36 @@ class Client:
         receipt = receipt or Receipt()
         self._running += 1
         try:
-            if receipt.resolving is not None and isinstance(origin := _calls.origin_of(receipt.resolving), Receipt):
-                await self._outlast(origin)
-            requests = next(steps)
-            while True:
-                requests = steps.send(await self._call(requests, receipt))
-        except StopIteration as end:
-            result: T = end.value
-            return result
+            try:
+                if receipt.resolving is not None:
+                    await self._prepare_to_resolve(receipt.resolving)
+                requests = next(steps)
+                while True:
+                    requests = steps.send(await self._call(requests, receipt))
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            except Error:
+                raise
+            except BaseException as interruption:
+                if isinstance(interruption, asyncio.CancelledError):
+                    receipt.task = asyncio.current_task()
+                    if receipt.owes_rows():
+                        await self._outlast(receipt)
+                interruption.__dict__["fills"] = receipt.fills()
+                raise
         except Error:
             raise
-        except BaseException as interruption:
-            interruption.__dict__[_calls.RECEIPT] = receipt  # Before any call, where a handler could run again.
-            if isinstance(interruption, asyncio.CancelledError) and receipt.owes_rows():
-                await self._outlast(receipt)
-            interruption.__dict__["fills"] = receipt.fills()
+        except BaseException as interruption:  # Perhaps a second one. No handler runs here, since nothing is called.
+            interruption.__dict__[_calls.RECEIPT] = receipt
             raise
         finally:
             self._running -= 1
+
+    async def _prepare_to_resolve(self, exception: BaseException) -> None:
+        if isinstance(origin := _calls.origin_of(exception), Receipt):
+            _cancels.check_stands_for_one(exception, origin)
+            await self._outlast(origin)
 
     async def _outlast(self, receipt: Receipt) -> None:
         """Waits for a call whose own waking has been given up."""
@@ -285,6 +305,7 @@ class Client:
                 turn.ahead.add(earlier)
             self._last_for_key.update(dict.fromkeys(keys, turn))
             if ahead:
+                turn.has_come.receipt = receipt
                 try:
                     await turn.has_come
                 finally:
@@ -335,6 +356,7 @@ class Client:
             return []
         number = self._connection.submit(requests, receipt)
         self._open[number] = awaited = _Awaited(loop=self._loop)
+        awaited.receipt = receipt
         try:
             await awaited
             return receipt.replies

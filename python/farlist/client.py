@@ -278,18 +278,23 @@ class Client:
     def _run(self, steps: _calls.Steps[T], receipt: Receipt | None = None) -> T:
         receipt = receipt or Receipt()
         try:
-            requests = next(steps)
-            while True:
-                self._connection.call(requests, receipt)
-                requests = steps.send(receipt.replies)
-        except StopIteration as end:
-            result: T = end.value
-            return result
+            try:
+                requests = next(steps)
+                while True:
+                    self._connection.call(requests, receipt)
+                    requests = steps.send(receipt.replies)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            except Error:
+                raise
+            except BaseException as interruption:
+                interruption.__dict__["fills"] = receipt.fills()
+                raise
         except Error:
             raise
-        except BaseException as interruption:
-            interruption.__dict__[_calls.RECEIPT] = receipt  # Before any call, where a handler could run again.
-            interruption.__dict__["fills"] = receipt.fills()
+        except BaseException as interruption:  # Perhaps a second one. No handler runs here, since nothing is called.
+            interruption.__dict__[_calls.RECEIPT] = receipt
             raise
 
 

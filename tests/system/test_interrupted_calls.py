@@ -230,6 +230,71 @@ def test_a_timeout_does_not_wait_for_a_take_and_can_be_resolved(aio, up):
     asyncio.run(story())
 
 
+def test_an_exception_does_not_pass_for_the_one_that_was_being_handled(farlist, up):
+    with farlist.connect(up().address, deadline_s=PATIENCE_S) as client:
+        refill(book := client.create("a"))
+        for moment in itertools.count():
+            try:
+                with striking(moment):
+                    book.take(995, 1)
+                pytest.fail("no strike came after the take")
+            except Interruption as first:
+                with contextlib.suppress(farlist.NotDone, farlist.Invalid):
+                    client.resolve(first)
+                    with pytest.raises(Interruption) as second, striking(0):
+                        book.take(995, 1)
+                    break
+        assert second.value.__context__ is not None
+        pytest.raises(farlist.Invalid, client.resolve, second.value)
+
+
+@pytest.mark.parametrize("way", ["wait_for", "gather", "wait_for_gather"])
+def test_a_cancellation_through_asyncios_own_tasks_loses_nothing(farlist, aio, up, way):
+    cluster = up()
+    cluster.perform(["create a", "create b", "insert a 995 1 7 10", "insert b 995 1 8 10"])
+    nodes = cluster.status()["nodes"]
+
+    async def story():
+        async with await aio.connect(cluster.address, deadline_s=PATIENCE_S) as client:
+            a, b = await client.open_many(["a", "b"])
+
+            async def caller():
+                call = (
+                    a.sweep(995, 4)
+                    if way == "wait_for"
+                    else asyncio.gather(a.sweep(995, 4), a.first(), b.sweep(995, 5))
+                )
+                try:
+                    await (call if way == "gather" else asyncio.wait_for(call, PATIENCE_S))
+                except asyncio.CancelledError as error:
+                    fills = list(getattr(error, "fills", []))
+                    try:
+                        return fills + await client.resolve(error)
+                    except farlist.Incomplete as several:
+                        return fills + [fill for one in several.errors.values() for fill in await client.resolve(one)]
+
+            send(signal.SIGSTOP, nodes)
+            task = asyncio.create_task(caller())
+            while client._running < (1 if way == "wait_for" else 3):
+                await asyncio.sleep(0)
+            task.cancel()
+            send(signal.SIGCONT, nodes)
+            assert [fill.quantity for fill in await task] == ([4] if way == "wait_for" else [4, 5])
+
+    asyncio.run(story())
+
+
+def test_a_resolve_that_is_to_be_repeated_tells_no_fills(farlist):
+    """The sweep had made one fill before it ended in doubt."""
+    calls, timeout = farlist._calls, TimeoutError()
+    receipt = vars(timeout)[calls.RECEIPT] = calls.Receipt()
+    receipt.requests = next(calls.sweep(1, 995, 9, None, False, (0, 0)))
+    receipt.replies = [(calls._UNKNOWN, *[0] * 6, calls._FILL.pack(995, 1, 7, 4, 0, 0), 0, 0, 0, 1, 0)]
+    steps = calls.resolve(timeout)
+    refusals = calls.refusals(next(steps))
+    assert not pytest.raises(farlist.Unavailable, steps.send, refusals).value.fills
+
+
 def interruptible_shell(cluster):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     options = "--deadline-ms", DEADLINE_MS, "--in-flight", 8
