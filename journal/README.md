@@ -141,6 +141,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Abandoned fans jammed a busy list's front](bugs/abandoned-fans.md)
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [`recover` and `status` advised giving up data that whole logs had](bugs/advice-gives-up-whole-logs.md)
+- [An answer rested on a fill that was only planned](bugs/answer-rested-on-a-planned-fill.md)
+- [An order that was only moved was passed](bugs/moved-order-was-passed.md)
 - [`accept --last-copy` damaged lists, and named none](bugs/accepted-copy-damages-lists.md)
 - [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)
 - [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)

@@ -23,6 +23,14 @@ Answer<void> save(const Dump& dump, const WatchedPath& file) {
   FARLIST_TRY(save_dump(dump, file, Progress(stderr)));
   fmt::print("Dumped {} entries of {} lists to {}.\n", dump.entries(), dump.lists.size(),
              file.path().string());
+  std::vector<std::string_view> in_motion;
+  for (const DumpedList& list : dump.lists) {
+    if (list.was_in_motion) in_motion.push_back(list.name);
+  }
+  if (!in_motion.empty()) {
+    fmt::print("Lists in which a moved order may be missing, or there twice: {}\n",
+               fmt::join(in_motion, " "));
+  }
   return {};
 }
 
@@ -159,7 +167,8 @@ void add_dump(CLI::App& program) {
        "orders.dump --cluster /tmp/book\n\n"
        "The file is replaced whole or not at all, and is on disk when the command ends. Under\n"
        "load a dump is no snapshot: it has every entry that was present from its start to its\n"
-       "end, and may have any that came or went meanwhile. Stop the gateways for an exact one.\n\n"
+       "end, and may have any that came or went meanwhile. It has an order that is moved within\n"
+       "its list once, or else names that list. Stop the gateways for an exact dump.\n\n"
        "Nothing mends a lost home. Stop the gateways, `dump --partial --fill-from` the last whole\n"
        "dump, and `restore` the result into a new cluster. Keep the old one until that has "
        "worked."},

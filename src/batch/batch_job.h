@@ -8,7 +8,7 @@ namespace farlist {
 
 class BatchJob {
  public:
-  explicit BatchJob(BatchPlan plan) : plan_(std::move(plan)) {}
+  explicit BatchJob(BatchPlan plan) : plan_(std::move(plan)), tries_(plan_.is_a_move()) {}
 
   // One attempt, for Memory::retry to repeat.
   Task<Result<Batched>> attempt(Attempt attempt, Lists& lists);

@@ -1,5 +1,6 @@
 #include "batch/batch_plan.h"
 
+#include <algorithm>
 #include <map>
 
 namespace farlist {
@@ -55,6 +56,12 @@ std::optional<BatchPlan> BatchPlan::of(std::span<const BatchStep> steps) {
         {place, moves ? place_of(step.list, step.new_key(), false, true) : place});
   }
   return plan;
+}
+
+bool BatchPlan::is_a_move() const {
+  const auto goes = [](const BatchKey& key) { return key.must_exist && !key.stays; };
+  const auto comes = [](const BatchKey& key) { return !key.must_exist && key.stays; };
+  return std::ranges::any_of(keys_, goes) && std::ranges::any_of(keys_, comes);
 }
 
 bool BatchPlan::has_any_under(const Ban& ban, std::span<const std::optional<Entry>> entries,

@@ -20,6 +20,8 @@ class BatchPlan {
   std::span<const BatchKey> keys() const { return keys_; }
   // One for each post.
   std::span<const Ban> bans() const { return bans_; }
+  // Whether it both removes and adds keys, and so may move an order.
+  bool is_a_move() const;
 
   // Takes the steps on `entries`, which has one for each key, as far as they can be done. Fails
   // with kInvalid if all can, and a key that is present before and after has another account.

@@ -9,11 +9,13 @@ constexpr size_t kMoreEntriesOfASweep = 8;  // Than it probably needs.
 
 }  // namespace
 
-Leg::Leg(List list, std::span<Demand* const> demands, size_t most_fills, const Memo& memo)
+Leg::Leg(List list, std::span<Demand* const> demands, size_t most_fills, const Memo& memo,
+         Vigil& vigil)
     : list_(list),
       demands_(demands),
       needs_all_(demands.front()->terms.all),
       memo_(memo),
+      vigil_(vigil),
       plan_(list, demands, most_fills, static_cast<size_t>(2 * memo.gone)) {
   FARLIST_CHECK(demands.size() == 1 || demands.front()->is_a_take);
 }
@@ -21,14 +23,33 @@ Leg::Leg(List list, std::span<Demand* const> demands, size_t most_fills, const M
 Task<> Leg::run(Attempt attempt, Lists& lists, Tries& tries) {
   co_await read_front(attempt, lists);
   const SweepPlan::End end = taker(0).end;
-  if (needs_all_ && end == SweepPlan::End::kNotYet) co_await attempt.fail(Error::kInvalid);
-  if (plan_.makers().empty() || (needs_all_ && end != SweepPlan::End::kSatisfied)) co_return;
-  const auto body = [this](BatchTry& batch) { return try_with(batch); };
+  if (plan_.makers().empty() || (needs_all_ && end != SweepPlan::End::kSatisfied)) {
+    co_await begin_again_unless_it_counts(attempt);
+    if (needs_all_ && end == SweepPlan::End::kNotYet) co_await attempt.fail(Error::kInvalid);
+    // The two may have come one after the other, unless two walks in a row have shown them.
+    const std::optional<Clash> clash = needs_all_ ? plan_.clash() : std::nullopt;
+    if (clash && std::exchange(demands_.front()->clash, clash) != clash)
+      co_await attempt.interrupt();
+    co_return;
+  }
+  const auto body = [this, attempt](BatchTry& batch) { return try_with(attempt, batch); };
   const BatchTry::Outcome outcome =
       co_await tries.make<BatchTry::Outcome>(attempt, lists, plan_.keys(), {}, body);
   is_in_doubt_ = outcome == BatchTry::Outcome::kInDoubt;
   if (is_in_doubt_ || outcome == BatchTry::Outcome::kCommitted) co_return;
+  if (outcome == BatchTry::Outcome::kOvertaken) {  // A mover could win that race every time (Z16).
+    vigil_.extend();
+    const bool counts = co_await vigil_.counts(attempt);
+    if (!counts) vigil_.note_failure(attempt.memory());
+  }
   co_await tries.begin_again(attempt, outcome);
+}
+
+Task<> Leg::begin_again_unless_it_counts(Attempt attempt) {
+  const bool counts = co_await vigil_.counts(attempt);
+  if (counts) co_return;
+  vigil_.note_failure(attempt.memory());
+  co_await attempt.interrupt();
 }
 
 // The last leg's makers are still being unlinked. Young ones have no hints, and would cost a round
@@ -39,23 +60,33 @@ Task<> Leg::read_front(Attempt attempt, Lists& lists) {
   const size_t more = demands_.front()->is_a_take ? 0 : kMoreEntriesOfASweep;
   Cursor cursor{list_, Key::min(), {plan_.limit_price(), Key::max().time, Key::max().id}};
   Result<void> walked;
+  lists.begin_pass(attempt.memory(), vigil_);
+  bool is_straight = false;
+  size_t offered = 0;
   while (walked && cursor.from && plan_.wants_more()) {
     std::vector<Entry> entries;
     std::vector<Pointer> slots;
-    const WalkExtras extras{.slots = &slots, .marked = std::exchange(marked, {})};
+    const WalkExtras extras{.slots = &slots,
+                            .statuses = &vigil_.statuses(),
+                            .marked = std::exchange(marked, {}),
+                            .is_straight = offered == 0 ? &is_straight : nullptr};
     const size_t wanted = plan_.makers_likely_lacking(memo_.size) + more;
     walked = co_await lists.advance(attempt, cursor, wanted, entries, extras);
     for (size_t i = 0; i < entries.size() && plan_.wants_more(); ++i) {
       plan_.offer(entries[i], slots[i]);
+      ++offered;
     }
   }
   lists.forget(cursor);
   if (!walked) co_await attempt.fail(walked.error());
+  // Whether all that it rests on is what lies first: one entry, or else the end.
+  if (is_straight && offered + (plan_.wants_more() ? 1 : 0) == 1) vigil_.vouch();
   if (plan_.wants_more()) plan_.end_of_list();
 }
 
-Task<BatchTry::Outcome> Leg::try_with(BatchTry& batch) {
-  const std::vector<std::optional<Entry>> found = co_await batch.look();
+Task<BatchTry::Outcome> Leg::try_with(Attempt attempt, BatchTry& batch) {
+  const std::vector<std::optional<Entry>> found = co_await batch.look(&vigil_);
+  co_await begin_again_unless_it_counts(attempt);
   if (has_a_record(found) || !plan_.update(found)) co_return BatchTry::Outcome::kOvertaken;
   const std::vector<const SweepPlan::Maker*> wave = plan_.next_wave();
   if (wave.empty()) co_return BatchTry::Outcome::kOvertaken;
@@ -63,6 +94,10 @@ Task<BatchTry::Outcome> Leg::try_with(BatchTry& batch) {
   if (!is_written) co_return BatchTry::Outcome::kLackedASlot;
   const bool is_linked = co_await link(batch, wave);
   if (!is_linked) co_return BatchTry::Outcome::kOvertaken;
+  if (std::ranges::any_of(plan_.makers(), &SweepPlan::Maker::is_gone)) {
+    vigil_.extend();
+    co_await begin_again_unless_it_counts(attempt);
+  }
   co_return co_await batch.conclude();
 }
 
@@ -128,6 +163,14 @@ Leg::Memo Leg::memo() const {
   for (const SweepPlan::Maker* const maker : linked_) sum += maker->entry.value;
   memo.size = static_cast<uint64_t>(sum / linked_.size());
   return memo;
+}
+
+// What a taker's own order has left may rest on the fills of earlier takers.
+SweepPlan::End Leg::end_of(size_t taker) const {
+  const SweepPlan::Taker& one = plan_.takers()[taker];
+  const bool rests_on_a_plan =
+      one.self_as_maker && std::ranges::count(linked_, &plan_.makers()[*one.self_as_maker]) == 0;
+  return rests_on_a_plan ? SweepPlan::End::kNotYet : one.end;
 }
 
 std::vector<Taken> Leg::fills_of(size_t taker) const {

@@ -5,6 +5,8 @@
 //   link the members of the makers, in waves. It goes on without any that is gone (Z12).
 //   link those of the records
 //   commit
+//
+// The walk is a pass (Z15), and so is every finding that a maker is gone: it may only have moved.
 #pragma once
 
 #include "batch/sweep_plan.h"
@@ -22,7 +24,8 @@ class Leg {
   };
 
   // `demands` is as for SweepPlan, and only a lone one may want `all`.
-  Leg(List list, std::span<Demand* const> demands, size_t most_fills, const Memo& memo);
+  Leg(List list, std::span<Demand* const> demands, size_t most_fills, const Memo& memo,
+      Vigil& vigil);
 
   // It ends once the batch is committed or in doubt, or needs none, and else interrupts the
   // attempt.
@@ -31,12 +34,15 @@ class Leg {
   // These are for afterwards.
   bool is_in_doubt() const { return is_in_doubt_; }
   const SweepPlan::Taker& taker(size_t number) const { return plan_.takers()[number]; }
+  // Why the taker gets no more, by the fills that were made.
+  SweepPlan::End end_of(size_t taker) const;
   std::vector<Taken> fills_of(size_t taker) const;
   Memo memo() const;
 
  private:
   Task<> read_front(Attempt attempt, Lists& lists);
-  Task<BatchTry::Outcome> try_with(BatchTry& batch);
+  Task<BatchTry::Outcome> try_with(Attempt attempt, BatchTry& batch);
+  Task<> begin_again_unless_it_counts(Attempt attempt);
   bool has_a_record(std::span<const std::optional<Entry>> found);
   Task<bool> link(BatchTry& batch, std::vector<const SweepPlan::Maker*> wave);
   void add_records(const SweepPlan::Maker& maker, std::vector<size_t>& places) const;
@@ -46,6 +52,7 @@ class Leg {
   const std::span<Demand* const> demands_;
   const bool needs_all_;
   const Memo memo_;
+  Vigil& vigil_;
   SweepPlan plan_;
   std::vector<const SweepPlan::Maker*> linked_;
   bool is_in_doubt_ = false;

@@ -68,7 +68,7 @@ Task<> Matcher::lead(Attempt attempt, Order& order) {
   std::vector<Demand*> demands;
   for (Order* const one : orders) demands.push_back(&one->demand_);
   Leg leg(order.list_, demands, order.has_met_full_memory_ ? 1 : kMostBatchSteps,
-          last_leg_in(order.list_).memo);
+          last_leg_in(order.list_).memo, order.vigil_);
 
   // The others may want a Doubt, even if this call does not.
   Operation& operation = attempt.operation();
@@ -82,7 +82,9 @@ Task<> Matcher::lead(Attempt attempt, Order& order) {
   }
   if (!step) co_await attempt.interrupt(step.error());
 
-  order.tries_ = {};
+  order.tries_ = Tries();
+  order.vigil_.end(attempt.memory());
+  order.vigil_ = Vigil(order.list_);
   last_leg_in(order.list_).memo = leg.memo();
   const std::optional<Lists::Question> in_doubt = lists_.question(doubt);
   FARLIST_CHECK(in_doubt.has_value() == leg.is_in_doubt());
@@ -108,7 +110,7 @@ void Matcher::answer(Order& order, const Leg& leg, size_t taker, Operation& own,
     order.answer_ = tl::unexpected(Error::kUnknown);
     return;
   }
-  const End end = leg.taker(taker).end;
+  const End end = leg.end_of(taker);
   for (const Taken& fill : share.fills) order.demand_.terms.quantity -= fill.quantity;
   if (end == End::kSelf && order.demand_.terms.quantity != 0) share.self = leg.taker(taker).self;
   share.is_last = end == End::kNoMore || end == End::kSelf || order.demand_.terms.quantity == 0;

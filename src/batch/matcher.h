@@ -28,7 +28,9 @@ class Matcher {
   class Order {
    public:
     Order(List list, const SweepTerms& terms, bool is_a_take)
-        : list_(list), demand_{terms, is_a_take} {}
+        : list_(list), demand_{terms, is_a_take}, vigil_(list) {}
+    // It must be ended after each leg.
+    Vigil& vigil() { return vigil_; }
 
    private:
     friend class Matcher;
@@ -37,6 +39,7 @@ class Matcher {
     Demand demand_;
     bool has_met_full_memory_ = false;
     Tries tries_;
+    Vigil vigil_;
     Operation* operation_ = nullptr;  // While it is in the line.
     Signal turn_;
     std::optional<Result<Share>> answer_;

@@ -26,7 +26,7 @@ void SweepPlan::offer(const Entry& entry, Pointer slot) {
   uint64_t left = entry.value;
   for (size_t i = 0; i < takers_.size() && fills_ < most_fills_; ++i) {
     if (takers_[i].end != End::kNotYet) continue;
-    takers_[i].end = fill(i, maker, left);
+    takers_[i].end = fill(i, maker, slot, left);
     open_ -= takers_[i].end != End::kNotYet ? 1 : 0;
     if (left == 0 && !maker.fills.empty()) break;
   }
@@ -42,7 +42,7 @@ void SweepPlan::offer_spare(const Entry& entry, Pointer slot) {
   takers_.front().lacking = entry.value;
   Maker maker{.entry = entry};
   uint64_t left = entry.value;
-  fill(0, maker, left);
+  fill(0, maker, slot, left);
   takers_.front() = satisfied;
   spares_ = maker.fills.empty() ? 0 : spares_ - 1;
   if (!maker.fills.empty()) add(std::move(maker), slot);
@@ -107,15 +107,17 @@ std::vector<const SweepPlan::Maker*> SweepPlan::next_wave() {
 
 void SweepPlan::lose(const Maker& maker) {
   if (is_a_sweep()) unplaced_ += maker.fills.front().taken.quantity;
+  makers_[&maker - makers_.data()].is_gone = true;
 }
 
-SweepPlan::End SweepPlan::fill(size_t number, Maker& maker, uint64_t& left) {
+SweepPlan::End SweepPlan::fill(size_t number, Maker& maker, Pointer slot, uint64_t& left) {
   Taker& taker = takers_[number];
   const SweepTerms& terms = taker.demand->terms;
   const Entry& entry = maker.entry;
   if (entry.key.price > terms.limit_price) return End::kNoMore;
   if (entry.account == terms.account) {
     taker.self = {entry.key, 0, left, entry.account, true};
+    if (!maker.fills.empty()) taker.self_as_maker = makers_.size();
     return End::kSelf;
   }
   const uint64_t quantity = std::min(taker.lacking, left);
@@ -125,7 +127,8 @@ SweepPlan::End SweepPlan::fill(size_t number, Maker& maker, uint64_t& left) {
     if (taker.demand->records.contains(record)) return End::kRecordExists;
     // Two orders at one price may have the same id, and two takes the same tag. The first record is
     // not there yet, so only a later batch can refuse the second.
-    if (!records_.insert(record).second) {
+    if (const auto [known, is_new] = records_.emplace(record, slot); !is_new) {
+      clash_ = {known->second, slot};
       most_fills_ = fills_;
       return terms.all ? End::kRecordExists : End::kNotYet;
     }

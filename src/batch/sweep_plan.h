@@ -7,6 +7,7 @@
 // that it uses up, again for any shortfall, and last that of a maker that keeps a part.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -17,10 +18,14 @@
 
 namespace farlist {
 
+// The slots of two makers whose fills would have the same record.
+using Clash = std::pair<Pointer, Pointer>;
+
 struct Demand {
-  SweepTerms terms;         // With the quantity that it still lacks.
-  bool is_a_take = false;   // And so content with one fill.
-  std::set<Key> records{};  // That it has found to be there already.
+  SweepTerms terms;              // With the quantity that it still lacks.
+  bool is_a_take = false;        // And so content with one fill.
+  std::set<Key> records{};       // That it has found to be there already.
+  std::optional<Clash> clash{};  // That its last walk has shown.
 };
 
 class SweepPlan {
@@ -38,6 +43,8 @@ class SweepPlan {
     uint64_t lacking = 0;
     End end = End::kNotYet;
     Taken self{};
+    std::optional<size_t>
+        self_as_maker{};  // Its place in `makers()`, if others take from it first.
   };
   struct Fill {
     size_t taker = 0;
@@ -72,6 +79,7 @@ class SweepPlan {
   // Whether a sweep has all that it asked for.
   bool is_satisfied() const { return unplaced_ == 0; }
 
+  const std::optional<Clash>& clash() const { return clash_; }
   const std::vector<Taker>& takers() const { return takers_; }
   const std::vector<Maker>& makers() const { return makers_; }
   const std::vector<BatchKey>& keys() const { return keys_; }
@@ -80,7 +88,7 @@ class SweepPlan {
 
  private:
   bool is_a_sweep() const { return !takers_.front().demand->is_a_take; }
-  End fill(size_t number, Maker& maker, uint64_t& left);
+  End fill(size_t number, Maker& maker, Pointer slot, uint64_t& left);
   void offer_spare(const Entry& entry, Pointer slot);
   void add(Maker maker, Pointer slot);
   void set_after(const Maker& maker);
@@ -96,7 +104,8 @@ class SweepPlan {
   std::vector<Maker> makers_;
   std::vector<BatchKey> keys_;
   std::vector<std::optional<Entry>> after_;
-  std::set<Key> records_;
+  std::map<Key, Pointer> records_;  // With the slots of their makers.
+  std::optional<Clash> clash_;
 };
 
 }  // namespace farlist

@@ -17,7 +17,8 @@ Nanos pause_after_abort(Memory& memory, uint32_t tries) {
 
 Contender Tries::writer(Attempt attempt) {
   if (!writer_.rank) {
-    writer_.rank = Rank(attempt.era(), static_cast<uint32_t>(attempt.memory().random().next()));
+    writer_.rank =
+        Rank(attempt.era(), static_cast<uint32_t>(attempt.memory().random().next()), is_a_move_);
   }
   return writer_;
 }

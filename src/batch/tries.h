@@ -7,6 +7,8 @@ namespace farlist {
 
 class Tries {
  public:
+  explicit Tries(bool is_a_move = false) : is_a_move_(is_a_move) {}
+
   // Makes one try, by `body(BatchTry&)`, and ends it however that does.
   template <typename T, typename Body>
   Task<T> make(Attempt attempt, Lists& lists, std::span<const BatchKey> keys,
@@ -24,6 +26,7 @@ class Tries {
  private:
   Contender writer(Attempt attempt);
 
+  bool is_a_move_;
   Contender writer_;
 };
 

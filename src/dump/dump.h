@@ -20,6 +20,9 @@ namespace farlist {
 struct DumpedList {
   std::string name;
   StoredEntries entries;  // Strictly ascending.
+  // Orders kept being moved while it was read, so one may be missing or there twice. It is not
+  // saved.
+  bool was_in_motion = false;
 };
 
 struct Dump {
@@ -45,9 +48,9 @@ struct DumpJob {
   Nanos least_wait = 0;  // For a node's answer. A dump raises it if the nodes may be slow.
 };
 
-// Walks every list once. Under load the result is not a snapshot: it has every entry that was
-// present from its start to its end, and may have any that came or went meanwhile. Fails unless it
-// can read all.
+// Walks every list. Under load the result is not a snapshot: it has every entry that was present
+// from its start to its end, and may have any that came or went meanwhile. It has an order that is
+// moved within its list once, unless that `was_in_motion`. Fails unless it can read all.
 Answer<Dump> take_dump(AsyncClient client, DumpJob job);
 
 // What can be saved of a cluster in which some homes are lost or out of reach.

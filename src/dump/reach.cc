@@ -70,9 +70,9 @@ Task<Result<List>> open_without_index(Engine& engine, Name name) {
 }
 
 Task<Result<void>> advance_without_index(Engine& engine, Cursor& cursor, size_t limit,
-                                         std::vector<Entry>& out) {
-  const auto body = [&walker = engine.walker(), &cursor, limit, &out](Attempt attempt) {
-    return walker.advance(attempt, cursor, limit, out);
+                                         std::vector<Entry>& out, Vigil& vigil) {
+  const auto body = [&walker = engine.walker(), &cursor, limit, &out, &vigil](Attempt attempt) {
+    return walker.advance(attempt, cursor, limit, out, {.statuses = &vigil.statuses()});
   };
   return engine.memory().retry(begin_without_index(engine.memory()), body);
 }

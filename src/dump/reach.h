@@ -23,6 +23,6 @@ void write_off(Engine& engine, const std::vector<HomeId>& homes);
 // Like the calls of AsyncClient, but these read nothing except the nodes that links lead to.
 Task<Result<List>> open_without_index(Engine& engine, Name name);
 Task<Result<void>> advance_without_index(Engine& engine, Cursor& cursor, size_t limit,
-                                         std::vector<Entry>& out);
+                                         std::vector<Entry>& out, Vigil& vigil);
 
 }  // namespace farlist

@@ -33,6 +33,10 @@ constexpr std::chrono::seconds kDeadlineOnTheLastMachine{120};
 // A node whose witnesses take longer than this to vouch for it has lost its lease.
 constexpr Nanos kWaitForAVote = Lease::kLength;
 
+// A list in which orders were moved is walked again (Z15). The spool keeps what was read in vain.
+constexpr uint32_t kMostWalksOfAList = 8;
+constexpr size_t kMostEntriesReadInVain = 262'144;
+
 enum class Aim : uint8_t { kAllOrNothing, kPartial };
 
 // A list on its way into the dump.
@@ -47,7 +51,9 @@ struct Reading {
   Error error = Error::kUnavailable;     // Why that is left.
   bool is_dropped = false;               // Or is being dropped.
   bool has_outlasted_its_walk = false;
-  bool is_given_up = false;  // It has failed, and the dump's own load is not to blame.
+  bool is_given_up = false;      // It has failed, and the dump's own load is not to blame.
+  std::optional<Vigil> vigil{};  // Once its walk has begun.
+  size_t read_in_vain = 0;
 };
 
 Answer<AsyncClient> connect_client(const DumpJob& job) {
@@ -155,12 +161,14 @@ struct Pass {
     batch.clear();
     walker.suggest_last_given(cursor, reading.last_given);
     Nanos called_at = monotonic_now();
-    Result<void> outcome = co_await client.advance(cursor, limit, batch);
+    Result<void> outcome =
+        co_await advance_in_pass(client.engine(), cursor, limit, batch, *reading.vigil);
     if (batch.empty() && is_refused(outcome, called_at)) {
       walker.forget(cursor);
       walker.suggest_last_given(cursor, reading.last_given);
       called_at = monotonic_now();
-      outcome = co_await advance_without_index(client.engine(), cursor, limit, batch);
+      outcome =
+          co_await advance_without_index(client.engine(), cursor, limit, batch, *reading.vigil);
       reading.is_given_up = batch.empty() && is_refused(outcome, called_at);
     }
     reading.from = cursor.from;
@@ -168,22 +176,70 @@ struct Pass {
     co_return outcome;
   }
 
+  Task<> begin_first_walk(Reading& reading) {
+    Vigil& vigil = reading.vigil.emplace(*reading.head);
+    co_await vigil.prepare(client.engine().memory());
+    client.engine().lists().begin_pass(client.engine().memory(), vigil);
+  }
+
+  Task<> judge(Vigil& vigil, Result<bool>& counts) {
+    counts = co_await vigil.counts(client.engine().memory().begin());
+  }
+
+  // Reads the head again, since a drop dooms that before it cancels any entry (X3). If orders were
+  // moved meanwhile, it may set the reading back to its beginning.
+  Task<Result<void>> end_walk(Reading& reading, Cursor& cursor) {
+    Vigil& vigil = *reading.vigil;
+    Memory& memory = client.engine().memory();
+    Result<bool> counts;
+    Group beside(memory.scheduler());
+    beside.spawn(judge(vigil, counts));
+    std::vector<Entry> none;
+    const Result<void> standing = co_await advance(reading, cursor, 0, none);
+    co_await beside.join();
+    if (!standing) co_return standing;
+    if (!counts && counts.error() != Error::kLost) co_return tl::unexpected(counts.error());
+
+    const size_t entries = reading.dumped.entries.size();
+    reading.read_in_vain += entries;
+    reading.dumped.was_in_motion = !counts.value_or(false);
+    if (counts.value_or(true) || vigil.failures() + 1 == kMostWalksOfAList ||
+        reading.read_in_vain > kMostEntriesReadInVain) {
+      co_return standing;
+    }
+    vigil.note_failure(memory);
+    client.engine().lists().begin_pass(memory, vigil);
+    haul.entries -= entries;
+    reading.dumped.entries = {};
+    reading.from = Key::min();
+    reading.last_given = {};
+    cursor = {*reading.head};
+    co_return standing;
+  }
+
   Task<Result<void>> read(Reading& reading, bool is_first) {
     Result<void> outcome;
     if (!reading.head) outcome = co_await open(reading);
+    if (outcome && !reading.vigil) co_await begin_first_walk(reading);
     Cursor cursor{reading.head.value_or(List()), reading.from};
     std::vector<Entry> batch;
     bool got_on = false;
-    size_t limit = std::min(first_batch, longest_batch);
-    for (; outcome && reading.from; limit = std::min(2 * limit, longest_batch)) {
-      outcome = co_await advance(reading, cursor, limit, batch);
-      if (const Result<void> stored = haul.store(reading, batch); !stored) co_return stored;
-      got_on |= outcome.has_value();
+    bool is_outrun = false;
+    for (bool is_due = true; outcome && is_due; is_due = reading.from.has_value()) {
+      size_t limit = std::min(first_batch, longest_batch);
+      for (; outcome && reading.from; limit = std::min(2 * limit, longest_batch)) {
+        outcome = co_await advance(reading, cursor, limit, batch);
+        if (const Result<void> stored = haul.store(reading, batch); !stored) co_return stored;
+        got_on |= outcome.has_value();
+      }
+      // A walk that fails while it delivers has been outrun (H7), and would never end.
+      is_outrun = !outcome && !batch.empty();
+      if (outcome) outcome = co_await end_walk(reading, cursor);
     }
-    // A walk that fails while it delivers has been outrun (H7), and would never end.
-    const bool is_outrun = !outcome && !batch.empty();
-    // This reads the head again. A drop dooms that before it cancels any entry (X3).
-    if (outcome) outcome = co_await advance(reading, cursor, 0, batch);
+    if (reading.vigil) {
+      reading.vigil->end(client.engine().memory());
+      reading.vigil->leave_client();
+    }
     reading.has_outlasted_its_walk = outcome.has_value();
     reading.is_dropped = !outcome && outcome.error() == Error::kNoSuchList;
     if (reading.is_whole()) {

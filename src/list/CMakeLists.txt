@@ -32,10 +32,12 @@ add_library(farlist_list STATIC
   members/batch_try.cc
   members/bridges.cc
   members/finisher.cc
+  members/hush.cc
   members/members.cc
   members/sentry.cc
   members/stake.cc
   members/stamps.cc
+  members/vigil.cc
   names/catalogue.cc
   names/dropper.cc
   names/emptier.cc

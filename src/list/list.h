@@ -53,8 +53,8 @@ class Lists {
 
   // The short way to it, if that is worth trying. It gives nothing if a walk has to tell.
   bool may_peek(List list) { return calls_.peeker().is_worth_trying(list); }
-  Task<std::optional<Result<Entry>>> peek(Attempt attempt, List list) {
-    return calls_.peeker().peek(attempt, list);
+  Task<std::optional<Result<Entry>>> peek(Attempt attempt, List list, Vigil& vigil) {
+    return calls_.peeker().peek(attempt, list, vigil);
   }
   Task<Result<Taken>> take(Attempt attempt, List list, const TakeTerms& terms) {
     return taker_.take(attempt, list, terms);
@@ -88,6 +88,10 @@ class Lists {
 
   // What tells whether some walks have shown a part of a batch.
   using Watch = stamps::Watch;
+  // For walks whose reader must miss no order that is moved: see members/vigil.h.
+  void begin_pass(Memory& memory, Vigil& vigil) {
+    vigil.begin_pass(memory, tools_.search.known_stamps());
+  }
   Task<Result<void>> advance(Attempt attempt, Cursor& cursor, size_t limit, std::vector<Entry>& out,
                              WalkExtras extras = {}) {
     return walker_.advance(attempt, cursor, limit, out, extras);

@@ -95,7 +95,7 @@ Task<> Auction::sweep(AsyncClient& client, bool is_a_take) {
   if (sweep.is_a_take) {
     const Result<Taken> taken = co_await client.take_into(
         *lists_[0], terms.limit_price, terms.quantity, terms.account, *terms.into, nullptr, &doubt);
-    if (taken && taken->self) swept->self = taken->key;
+    if (taken && taken->self) swept->self = sweep.self.emplace(*taken).key;
     if (taken && !taken->self) sweep.fills.push_back(*taken);
     if (!taken && taken.error() != Error::kAbsent) swept = tl::unexpected(taken.error());
   } else {
@@ -172,6 +172,7 @@ Task<> Auction::check(Process& process) {
     const auto entry = std::ranges::find(*resting, order.entry.key, &Entry::key);
     const bool rests = entry != resting->end();
     if (rests) order.seen_after = kForever;
+    order.least = rests ? entry->value : order.removed.value_or(0);
     const uint64_t found = order.filled + order.removed.value_or(0) + (rests ? entry->value : 0);
     const uint64_t most = order.inserted == State::kNotDone ? 0 : order.entry.value;
     const bool may_be_less = may_lack_fills ||
@@ -182,7 +183,21 @@ Task<> Auction::check(Process& process) {
                      found);
     }
   }
-  for (const Sweep& sweep : sweeps_) check_priority(sweep);
+  for (const Sweep& sweep : sweeps_) {
+    check_priority(sweep);
+    check_values(sweep);
+  }
+}
+
+// Every value in an answer was once true, and an order only shrinks.
+void Auction::check_values(const Sweep& sweep) {
+  std::vector<Taken> told = sweep.fills;
+  if (sweep.self) told.push_back(*sweep.self);
+  for (const Taken& taken : told) {
+    const Order& order = orders_.at(taken.key.id);
+    if (taken.left >= order.least && taken.left + taken.quantity <= order.entry.value) continue;
+    timeline_.fail("sweep {} was told of a value that {} never had", sweep.tag, show(taken.key));
+  }
 }
 
 void Auction::check_records(const Sweep& sweep, std::span<const Entry> records) {

@@ -31,6 +31,7 @@ class Auction {
     uint32_t open_removals = 0;  // And those in doubt.
     std::optional<uint64_t> removed;
     uint64_t filled = 0;
+    uint64_t least = 0;  // It never had less than that.
   };
   struct Sweep {
     SweepTerms terms;
@@ -39,7 +40,8 @@ class Auction {
     Moment began = 0;
     Moment ended = kForever;
     std::vector<Taken> fills;
-    bool is_in_doubt = true;  // It may have more fills than those.
+    std::optional<Taken> self;  // Of a take.
+    bool is_in_doubt = true;    // It may have more fills than those.
     // Unless it has failed: it claims to have left no entry before this key.
     std::optional<Key> reached;
   };
@@ -51,6 +53,7 @@ class Auction {
   Task<> resolve(AsyncClient& client, Sweep& sweep, Doubt doubt);
   void check_answer(Sweep& sweep, std::optional<Key> self);
   void check_records(const Sweep& sweep, std::span<const Entry> records);
+  void check_values(const Sweep& sweep);
   void check_priority(const Sweep& sweep);
   void expect_cause(Error error);
 

@@ -2,6 +2,7 @@
 
 #include "sim/auction.h"
 #include "sim/delisting.h"
+#include "sim/quotes.h"
 #include "sim/twins.h"
 
 namespace farlist::sim {
@@ -92,6 +93,7 @@ Task<Result<std::vector<std::string>>> Caller::names() {
       const Name name = Name::parse(text).value_or(Name());
       if (name.part == part.part && text != Delisting::kName &&
           std::ranges::count(Auction::kNames, text) == 0 &&
+          std::ranges::count(Quotes::kNames, text) == 0 &&
           std::ranges::count(Twins::kNames, text) == 0)
         walk.entries.push_back({name.key, kTaken});
     }

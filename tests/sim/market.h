@@ -8,6 +8,7 @@
 #include "sim/delisting.h"
 #include "sim/plan.h"
 #include "sim/publisher.h"
+#include "sim/quotes.h"
 #include "sim/twins.h"
 
 namespace farlist::sim {
@@ -48,7 +49,8 @@ class Market {
     kDelister,
     kPublisher,
     kMatcher,
-    kOnlooker
+    kOnlooker,
+    kQuoter
   };
   struct Member {
     Caller caller;
@@ -96,6 +98,7 @@ class Market {
   Delisting delisting_{world_, plan_};
   Auction auction_{world_};
   Twins twins_{world_};
+  Quotes quotes_{world_};
   Publisher publisher_{world_};
   std::deque<Member> members_;
   std::vector<Book> books_;

@@ -163,6 +163,31 @@ TEST_F(Posts, Z10_CrossesAnOrderThatMovesPastIt) {
   EXPECT_EQ(said(story_.finish(bought)), "crosses");
 }
 
+// The sentry reads the old key's member, and the new key is linked behind that as it waits.
+TEST_F(Posts, Z10_CrossesAnOrderThatMovesBehindItsMember) {
+  const auto slot_at = [this](const Access& access) {
+    return story_.on_primary({access.key.home(), access.offset() / Geometry::kSlotBytes, 0});
+  };
+  const auto bought = stop_before_linking(20);
+  ASSERT_EQ(answer(story_.run(other_, other_.insert(asks_, at(15), 1))), "ok");
+  Pointer status;
+  story_.pause_before(other_, [&, link = story_.link_on_mirror()](const Access& access) {
+    if (!link(access) || !slot_at(access).is_conditional()) return false;
+    status = slot_at(access).condition().slip();
+    return true;
+  });
+  const auto moved = story_.start(other_, other_.move(asks_, at(15), at(16)));
+  story_.await_cues();
+  story_.pause_before(buyer_, Story::read_of(status));
+  buyer_.process().resume();
+  story_.await_cues();
+  other_.process().resume();
+  ASSERT_EQ(answer(story_.finish(moved)), "ok");
+  other_.process().crash();  // So the links before the member stay as they are.
+  buyer_.process().resume();
+  EXPECT_EQ(said(story_.finish(bought)), "crosses");
+}
+
 TEST_F(Posts, ResolveTellsOfAPostInDoubt) {
   for (const Fate fate : {Fate::kHeld, Fate::kUnanswered}) {
     story_.befall(seller_, commit(story_.link_on_mirror()), fate);

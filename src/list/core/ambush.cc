@@ -38,18 +38,12 @@ Task<> raise_beside(Attempt attempt, HarrisList& list, std::span<Slot* const> po
   if (!step) co_await attempt.interrupt(step.error());
 }
 
-Task<> take_step(Attempt attempt, NewEntry& entry, HomeId near, Pointer next) {
-  Round round(attempt);
-  entry.add_step(round, near, next);
-  co_await round.run();
-}
-
 }  // namespace
 
-Task<bool> Ambush::lay(Cursor cursor, size_t entries) {
+Task<bool> Ambush::lay(Cursor cursor, size_t entries, std::vector<Slot>& statuses) {
   of_ = cursor.list;
-  const Result<void> done =
-      co_await walker_.advance(attempt_, cursor, entries, walked_, {.slots = &slots_});
+  const Result<void> done = co_await walker_.advance(attempt_, cursor, entries, walked_,
+                                                     {.slots = &slots_, .statuses = &statuses});
   walker_.forget(cursor);
   if (!done) co_await attempt_.fail(done.error());
   if (!slots_.empty()) next_ = slots_.front();
@@ -156,13 +150,23 @@ Slot* Ambush::copy_of(Pointer node) {
   return copy != copies_.end() ? &copy->second : nullptr;
 }
 
-Task<> Ambush::prepare(Attempt attempt, HarrisList& list, Slot& post, NewEntry& replacement) {
+Task<> Ambush::prepare(Attempt attempt, HarrisList& list, Slot& post, NewEntry& replacement,
+                       Vigil& vigil) {
   Slot* const only = &post;
   for (uint32_t steps = 0; steps < kStepsOfAWrite; ++steps) {
-    if (replacement.leads_to(post.link.target()) || post.link.marked()) break;
-    Task<> step = take_step(attempt, replacement, post.self.home(), post.link.target());
+    const bool is_ready = replacement.leads_to(post.link.target()) || post.link.marked();
+    if (is_ready && vigil.has_verdict()) break;
+    Task<> step = take_step(attempt, post, replacement, vigil);
     co_await raise_beside(attempt, list, std::span(&only, 1), std::move(step));
   }
+}
+
+Task<> Ambush::take_step(Attempt attempt, const Slot& entry, NewEntry& replacement, Vigil& vigil) {
+  Round round(attempt);
+  replacement.add_step(round, entry.self.home(), entry.link.target());
+  vigil.add_to(round);
+  co_await round.run();
+  vigil.absorb(round);
 }
 
 }  // namespace farlist

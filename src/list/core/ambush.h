@@ -17,6 +17,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "list/core/harris.h"
+#include "list/members/vigil.h"
 #include "list/walk/walker.h"
 
 namespace farlist {
@@ -32,16 +33,21 @@ class Ambush {
   Ambush(Attempt attempt, Search& search, HarrisList& list, Walker& walker)
       : attempt_(attempt), search_(search), list_(list), walker_(walker) {}
 
-  // Walks up to so many entries from the cursor on. Gives whether there are any.
-  Task<bool> lay(Cursor cursor, size_t entries);
+  // Walks up to so many entries from the cursor on. Gives whether there are any. `statuses` is as
+  // in WalkExtras.
+  Task<bool> lay(Cursor cursor, size_t entries, std::vector<Slot>& statuses);
   // Watches those until one is worth a try. If that fails, it may be called again.
   Task<End> wait();
   const Slot& first() { return *copy_of(next_); }
   // Unless the walk was empty: no entry that was present for the whole call has a lesser key.
   const Key& reached() const { return walked_[std::min(gone_, walked_.size() - 1)].key; }
 
-  // Writes what is to replace a post, and meanwhile goes on raising that.
-  static Task<> prepare(Attempt attempt, HarrisList& list, Slot& post, NewEntry& replacement);
+  // Writes what is to replace a post, and meanwhile goes on raising that. The vigil has a
+  // verdict afterwards.
+  static Task<> prepare(Attempt attempt, HarrisList& list, Slot& post, NewEntry& replacement,
+                        Vigil& vigil);
+  // The next step of that for any entry, without the raising.
+  static Task<> take_step(Attempt attempt, const Slot& entry, NewEntry& replacement, Vigil& vigil);
 
  private:
   Task<> look();

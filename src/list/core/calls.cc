@@ -271,6 +271,7 @@ Task<std::optional<Change>> Calls::remove_peeked(Attempt attempt, List list, con
   Glance glance(peek.pred.self);
   const Change change =
       co_await remover_.remove(attempt, victim, removal.signing, Remover::Rivals::kLikely, &glance);
+  if (victim.link.marked()) peeker_.note_gone(list, peek);
   if (change != Change::kRefused) {
     removal.found = victim.value;
     const Link pred_link = glance.settled().value_or(peek.pred.link);

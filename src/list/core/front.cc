@@ -17,11 +17,23 @@ constexpr uint32_t kMostStepsWithoutAFetch = 1 << 16;
 constexpr int kEntriesReadAhead = 8;
 constexpr int kEntriesWorthAFan = 4;
 
+// Whether it is a plain entry whose mark is the only change that its link has ever had. Nothing has
+// then been moved from there, or from just behind it.
+bool was_only_cancelled(const Slot& node, Era era) {
+  const bool cannot_have_wrapped =
+      node.claim.held() && !Eras::fits_a_lap(node.claim.era(), era + kLag);
+  return !node.self.is_stone() && !node.is_conditional() && node.link.version() == 1 &&
+         cannot_have_wrapped;
+}
+
 }  // namespace
 
 Task<> Front::begin(const Hints& hints, NewEntry* entry) {
   const std::array<Held, 2> hinted = hints.slots;  // The caller's may change meanwhile.
   may_read_ahead_ = hints.may_read_ahead;
+  was_gone_ = hints.gone;
+  earlier_trail_ = hints.trail;
+  vigil_.begin_pass(attempt_.memory(), search_.known_stamps());
   Slot head{.self = head_of(of_)};
   for (const Held& hint : hinted) seen_.emplace_back().self = hint.pointer;
   read_slot(round_, head);
@@ -36,6 +48,8 @@ Task<> Front::begin(const Hints& hints, NewEntry* entry) {
   co_await search_.take_head(round_, of_, head);
 
   check_hinted(0, hinted);
+  trail_.add(head.link);
+  trail_.era = attempt_.era();
   pred_ = head;
   at_ = head.link.target();
 }
@@ -63,23 +77,59 @@ Task<Front::Reach> Front::follow() {
     if (copy == nullptr && entry == nullptr) co_return Reach::kUnread;
     if (copy != nullptr && !copy->fan.decided(at_.stone())) {
       copy->fan.first = at_.stone();
+      follows_a_stamp_ = false;
       co_await finish_links(round_, copy->fan);
     }
-    if (copy == nullptr && !entry->decided()) co_await finish_link(round_, *entry);
+    if (copy == nullptr && !entry->decided()) {
+      follows_a_stamp_ = false;
+      co_await finish_link(round_, *entry);
+    }
 
     const Slot node = copy != nullptr ? pass_stones(*copy) : *entry;
     if (node.key < reached_ || ++steps > kMostStepsWithoutAFetch) {
       co_await search_.fail_as_damaged(attempt_, of_, at_);  // H5
     }
     reached_ = node.key;
+    if (copy != nullptr) note_passed(node, copy->is_fresh);
     if (node.key.price > limit_price_) break;
-    if (!node.link.marked() && copy == nullptr) co_return Reach::kEntry;
+    if (!node.link.marked() && copy == nullptr) co_return stop(Reach::kEntry);
+    if (copy == nullptr) note_passed(node, entry >= seen_.data() + first_fresh_);
     if (!node.link.marked()) pred_ = node;
     if (copy == nullptr) gone_ = node.key;
     marked_passed_ = node.link.marked() ? marked_passed_ + (copy == nullptr ? 1 : 0) : 0;
     at_ = node.link.target();
   }
-  co_return Reach::kEnd;
+  co_return stop(Reach::kEnd);
+}
+
+// A stamp tells of the links that were read before it, and of those that could not have shown more
+// if they had been.
+void Front::note_passed(const Slot& node, bool is_fresh) {
+  trail_.add(node.link);
+  const bool hides_nothing = was_only_cancelled(node, attempt_.era()) ||
+                             (node.self == was_gone_.pointer && node.claim == was_gone_.claim);
+  is_straight_ &= hides_nothing;
+  if (!follows_a_stamp_ || (is_fresh && !hides_nothing)) vigil_.extend();
+}
+
+// I3. If each link is as it was before this search began, they were all there as it began.
+Front::Reach Front::stop(Reach reach) {
+  follows_a_stamp_ = false;
+  if (has_leapt_) trail_ = {};
+  const bool is_as_before = !has_leapt_ && trail_.digest == earlier_trail_.digest &&
+                            !Eras::fits_a_lap(earlier_trail_.era, attempt_.era() + kLag);
+  if (is_straight_ || is_as_before) vigil_.vouch();
+  return reach;
+}
+
+// If this is the last round, the vigil usually has its verdict at no cost.
+Task<> Front::read_on() {
+  follows_a_stamp_ = !is_straight_;
+  vigil_.extend();
+  if (follows_a_stamp_) vigil_.add_to(round_);
+  first_fresh_ = seen_.size();
+  co_await fetch();
+  vigil_.absorb(round_);
 }
 
 Task<Slot*> Front::find(HarrisList& list, Walker& walker) {
@@ -92,7 +142,7 @@ Task<Slot*> Front::find(HarrisList& list, Walker& walker) {
     }
     const bool lags = notes_lag();
     if (reach == Reach::kUnread || lags) {
-      Task<> step = !lags && ++fetches <= kMostFetches ? fetch() : catch_up(list, walker);
+      Task<> step = !lags && ++fetches <= kMostFetches ? read_on() : catch_up(list, walker);
       co_await step;
     } else if (Slot* const entry = last(); entry->is_conditional()) [[unlikely]] {
       co_await members::make_plain(attempt_, list, *entry);
@@ -128,6 +178,7 @@ Slot Front::pass_stones(FanCopy& copy) {
     const Pointer next = fan.link(last).target();
     if (!fan.has(next) || next.stone() <= last || !fan.decided(next.stone())) break;
     if (!fan.link(last).marked()) unmarked = last;
+    trail_.add(fan.link(last));
     last = next.stone();
   }
   if (unmarked) {
@@ -205,13 +256,16 @@ Task<> Front::catch_up(HarrisList& list, Walker& walker) {
   unlink_leftovers(list);
   pred_.reset();
   seen_.clear();
+  is_straight_ = false;
+  has_leapt_ = true;
+  vigil_.extend();
   at_ = Pointer();
   for (;;) {
     if (!ambush_) {
       watched_ = entries_to_watch();
       ambush_ = std::make_unique<Ambush>(attempt_, search_, list, walker);
       const Cursor cursor{of_, reached_, {limit_price_, Key::max().time, Key::max().id}};
-      const bool has_entries = co_await ambush_->lay(cursor, watched_);
+      const bool has_entries = co_await ambush_->lay(cursor, watched_, vigil_.statuses());
       if (!has_entries) co_return;
     }
     const Ambush::End end = co_await ambush_->wait();

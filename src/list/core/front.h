@@ -9,23 +9,37 @@
 //     entry that was present all along lies before the one that is found.
 // I2: A link is finished only with the round that has read it, and only once a link has led to its
 //     node (M2, H16).
+// I3: It tells its vigil of every link that it follows. It vouches for them if they are only the
+//     head's and those of entries that can hide no move, or are just as an earlier search found
+//     them (Z15).
 #pragma once
 
 #include <array>
 #include <forward_list>
 
 #include "list/core/ambush.h"
+#include "list/members/vigil.h"
 
 namespace farlist {
 
 class Front {
  public:
+  // All the links that a search has followed. A link never has the same value twice within a lap.
+  struct Trail {
+    uint64_t digest = 0;
+    Era era = 0;
+
+    void add(Link link) { digest = mix(digest ^ link.word()) + 1; }
+  };
   // What has been at the list's front. Any may be null.
   struct Hints {
     std::array<Held, 2> slots;       // Each with its claim, if that is known.
     std::array<Pointer, 16> stones;  // By which fans were entered.
     // False after an interruption: what lies behind the first entry may be out of reach.
     bool may_read_ahead = true;
+    // These two are facts.
+    Held gone{};    // An entry that has been marked.
+    Trail trail{};  // Of a search that has ended.
   };
   enum class Reach : uint8_t {
     kEntry,  // An unmarked one, which may be a batch's member.
@@ -33,15 +47,22 @@ class Front {
     kUnread,
   };
 
-  Front(Attempt attempt, Search& search, List of, int64_t limit_price = Key::max().price)
-      : attempt_(attempt), search_(search), of_(of), limit_price_(limit_price), round_(attempt) {}
+  Front(Attempt attempt, Search& search, Vigil& vigil, List of,
+        int64_t limit_price = Key::max().price)
+      : attempt_(attempt),
+        search_(search),
+        vigil_(vigil),
+        of_(of),
+        limit_price_(limit_price),
+        round_(attempt) {}
 
-  // Reads the head and what is hinted. The claim of `entry`, if any, shares the round trip.
+  // Begins a pass: reads the head and what is hinted. The claim of `entry`, if any, shares the
+  // round trip.
   Task<> begin(const Hints& hints, NewEntry* entry);
   // Goes on towards the first entry that is not known to be marked, as far as nodes have been read.
   Task<Reach> follow();
   // After kUnread: reads that node, and some that may come next.
-  Task<> fetch();
+  Task<> read_on();
   // Does both for one who wants to change that entry, however far it is. It is plain, and valid
   // until the next call. Null at the end.
   Task<Slot*> find(HarrisList& list, Walker& walker);
@@ -58,6 +79,7 @@ class Front {
   const std::optional<Slot>& pred() const { return pred_; }
   // The first stones to which links have led.
   const auto& stones() const { return entered_; }
+  const Trail& trail() const { return trail_; }
 
  private:
   // It was linked from its `first` on.
@@ -68,6 +90,9 @@ class Front {
   };
 
   void check_hinted(size_t first_slot, std::span<const Held> known);
+  Task<> fetch();
+  void note_passed(const Slot& node, bool is_fresh);
+  Reach stop(Reach reach);
   FanCopy* fan_of(Pointer stone);
   Slot pass_stones(FanCopy& copy);
   void add_what_follows();
@@ -79,6 +104,7 @@ class Front {
 
   Attempt attempt_;
   Search& search_;
+  Vigil& vigil_;
   const List of_;
   const int64_t limit_price_;
   Round round_;
@@ -90,6 +116,15 @@ class Front {
   uint32_t marked_passed_ = 0;  // Entries, between those two.
   Key reached_ = Key::min();
   bool may_read_ahead_ = false;
+  Held was_gone_;
+  Trail earlier_trail_;
+  Trail trail_;
+  bool is_straight_ = true;  // It has passed nothing that could hide a move.
+  bool has_leapt_ = false;   // By an ambush, so that the trail tells nothing.
+  // Whether the last round has read the stamp, and nothing has been read since. That round has read
+  // the copies in `seen_` from `first_fresh_` on.
+  bool follows_a_stamp_ = false;
+  size_t first_fresh_ = 0;
   // For an ambush.
   std::unique_ptr<Ambush> ambush_;
   Pointer post_;

@@ -27,24 +27,24 @@ bool Peeker::is_worth_trying(List list) {
   return false;
 }
 
-Task<std::optional<Result<Entry>>> Peeker::peek(Attempt attempt, List list) {
-  const Step<std::optional<Result<Entry>>> step = co_await attempt.run(look(attempt, list));
+Task<std::optional<Result<Entry>>> Peeker::peek(Attempt attempt, List list, Vigil& vigil) {
+  const Step<std::optional<Result<Entry>>> step = co_await attempt.run(look(attempt, list, vigil));
   if (step) co_return *step;
   memo_of(list).hints = {.may_read_ahead = false};  // One may lead out of reach.
   co_await attempt.interrupt(step.error());
   co_return std::nullopt;
 }
 
-Task<std::optional<Result<Entry>>> Peeker::look(Attempt attempt, List list) {
-  Front front(attempt, search_, list);
+Task<std::optional<Result<Entry>>> Peeker::look(Attempt attempt, List list, Vigil& vigil) {
+  Front front(attempt, search_, vigil, list);
   co_await front.begin(memo_of(list).hints, nullptr);
   Front::Reach reach = co_await front.follow();
   for (uint32_t fetches = 0; reach == Front::Reach::kUnread && fetches < kMostFetches; ++fetches) {
-    co_await front.fetch();
+    co_await front.read_on();
     reach = co_await front.follow();
   }
   Memo& memo = memo_of(list);
-  memo.hints = {.stones = front.stones()};
+  memo.hints = {.stones = front.stones(), .trail = front.trail()};
   const std::optional<Slot> pred = front.pred();
   front.unlink_leftovers(list_);
   if (reach == Front::Reach::kEnd) co_return tl::unexpected(Error::kAbsent);

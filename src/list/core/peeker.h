@@ -31,10 +31,13 @@ class Peeker {
   // False for the next few calls after a peek at this list has given up.
   bool is_worth_trying(List list);
   // Two round trips, or one if the entry is the same as last time. Gives nothing if it gives up.
-  Task<std::optional<Result<Entry>>> peek(Attempt attempt, List list);
+  // It begins a pass, which the caller must have the vigil judge.
+  Task<std::optional<Result<Entry>>> peek(Attempt attempt, List list, Vigil& vigil);
   // The list's last peek, if it has shown that key in `since` or later.
   std::optional<Peek> find(List list, const Key& key, Era since);
   void forget(List list, const Peek& peek);
+  // The entry that it has shown has been marked.
+  void note_gone(List list, const Peek& peek) { memo_of(list).hints.gone = peek.entry.held(); }
 
  private:
   struct Memo {
@@ -44,7 +47,7 @@ class Peeker {
     Peek last;
   };
 
-  Task<std::optional<Result<Entry>>> look(Attempt attempt, List list);
+  Task<std::optional<Result<Entry>>> look(Attempt attempt, List list, Vigil& vigil);
   Memo& memo_of(List list);
 
   Search& search_;

@@ -20,6 +20,7 @@
 #include "list/core/glance.h"
 #include "list/core/outcomes.h"
 #include "list/core/recent.h"
+#include "list/members/vigil.h"
 
 namespace farlist {
 
@@ -38,12 +39,14 @@ class Remover {
 
   // One round trip, or two with a reservation. Gives kDone, kRefused or kUnknown. Unless it gives
   // kUnknown, the victim's link is marked afterwards. Unlinking is left to the caller. A `glance`
-  // shares the round trips before the mark, until it has been taken.
+  // shares the round trips before the mark, until it has been taken. So does a `vigil`. If its
+  // pass does not count, this gives kRefused and leaves the victim unmarked.
   Task<Change> remove(Attempt attempt, Slot& victim, Signing signing, Rivals rivals,
-                      Glance* glance = nullptr);
+                      Glance* glance = nullptr, Vigil* vigil = nullptr);
 
  private:
-  Task<Change> reserve_and_mark(Attempt attempt, Slot& victim, Glance* glance);
+  Task<Change> reserve_and_mark(Attempt attempt, Slot& victim, Glance* glance, Vigil* vigil);
+  Task<Change> mark_if_it_counts(Attempt attempt, Slot& victim, Link::Mark mark, Vigil* vigil);
   static Task<> give_way(Attempt attempt, Slot& victim, Glance* glance);
 
   HarrisList& list_;

@@ -11,6 +11,7 @@
 #include "index/sightings.h"
 #include "list/core/lingerers.h"
 #include "list/core/position.h"
+#include "list/members/stamps.h"
 
 namespace farlist {
 
@@ -53,6 +54,7 @@ class Search {
   Task<Slot> sight(Attempt attempt, List list);
   Lingerers& lingerers() { return lingerers_; }
   Sightings& sightings() { return sightings_; }
+  stamps::Known& known_stamps() { return known_stamps_; }
 
   // Whether this attempt may use the index. A damaged index can make a lookup take longer than an
   // attempt may last, whereas following links always makes progress. So once a few attempts have
@@ -102,6 +104,7 @@ class Search {
   Index& index_;
   Sightings& sightings_;
   Warden* warden_ = nullptr;  // It is built later, since it searches.
+  stamps::Known known_stamps_;
   Turns turns_;
   Lingerers lingerers_;
   bool has_found_damage_ = false;

@@ -24,7 +24,9 @@ Task<Result<Taken>> Taker::take(Attempt attempt, List list, const Terms& terms) 
   NewEntry rest(own, locality_, list, {}, block);
   std::optional<Taken> taken;
   NewEntry* const if_any = block || !slots_.is_short() ? &rest : nullptr;
-  const Step<Change> step = co_await own.run(try_to_take(own, list, terms, if_any, taken));
+  Vigil vigil(list);
+  const Step<Change> step = co_await own.run(try_to_take(own, list, terms, if_any, taken, vigil));
+  vigil.end(attempt.memory());
   const bool has_marked = step == Change::kDone || step == Change::kUnknown;
   if (!has_marked || taken->left == 0) rest.discard(slots_, step.has_value());
   if (!step) {
@@ -48,11 +50,18 @@ Task<Result<Taken>> Taker::take(Attempt attempt, List list, const Terms& terms) 
 
 // Leaves in `taken` the answer, unless that is `absent`.
 Task<Change> Taker::try_to_take(Attempt attempt, List list, const Terms& terms, NewEntry* rest,
-                                std::optional<Taken>& taken) {
+                                std::optional<Taken>& taken, Vigil& vigil) {
   Memory& memory = attempt.memory();
-  for (bool has_lost = false;; has_lost = true) {
-    const std::optional<Change> change = co_await race(attempt, list, terms, rest, taken, has_lost);
+  for (bool has_lost = false;;) {
+    const std::optional<Change> change =
+        co_await race(attempt, list, terms, rest, taken, vigil, has_lost);
     if (change) co_return *change;
+    if (vigil.has_failed()) {
+      vigil.note_failure(memory);
+      continue;
+    }
+    has_lost = true;
+    vigil.end(memory);
     co_await lines_.wait(list, attempt.operation());  // It keeps its slot, since they may be short.
     // Otherwise every take of a long line would get its turn just too late to use it.
     const bool is_too_late = memory.time_left(attempt.operation()) < memory.deadline() / 4;
@@ -61,21 +70,22 @@ Task<Change> Taker::try_to_take(Attempt attempt, List list, const Terms& terms, 
   }
 }
 
-// Gives nothing if the take has to wait for its turn (O3).
+// Gives nothing if the take has to wait for its turn (O3), or if its pass does not count (Z15).
 Task<std::optional<Change>> Taker::race(Attempt attempt, List list, const Terms& terms,
-                                        NewEntry* rest, std::optional<Taken>& taken,
+                                        NewEntry* rest, std::optional<Taken>& taken, Vigil& vigil,
                                         bool has_lost) {
   const Memo last = memo_of(list);
   // Many takes find nothing to take, or leave nothing, and would claim a slot in vain.
   const bool expects_a_rest = last.price && *last.price <= terms.limit_price &&
                               terms.quantity < (last.left != 0 ? last.left : last.size) &&
                               !calls_.closer().may_be_closed(list);
-  Front front(attempt, search_, list, terms.limit_price);
+  Front front(attempt, search_, vigil, list, terms.limit_price);
   co_await front.begin(last.hints, expects_a_rest ? rest : nullptr);
   for (;;) {
     Slot* const first = co_await front.find(list_, walker_);
     Memo memo{.list = list};
     memo.hints.stones = front.stones();
+    memo.hints.trail = front.trail();
     const Slot* const seen = front.last();
     if (seen != nullptr) {
       memo.price = seen->key.price;
@@ -86,6 +96,8 @@ Task<std::optional<Change>> Taker::race(Attempt attempt, List list, const Terms&
     memo_of(list) = memo;
     taken.reset();
     const bool self = first != nullptr && terms.account == first->account();
+    if (first == nullptr || self) co_await vigil.counts(attempt);
+    if (vigil.has_failed()) co_return std::nullopt;
     if (first == nullptr || self) {
       lines_.dismiss(list, attempt.operation(), [seen](const Terms& other) {
         return seen == nullptr || seen->key.price > other.limit_price ||
@@ -102,15 +114,18 @@ Task<std::optional<Change>> Taker::race(Attempt attempt, List list, const Terms&
         front.is_at_a_post() ? Remover::Rivals::kUnlikely : Remover::Rivals::kLikely;
     Task<Change> marking =
         taken->left != 0
-            ? leave_rest(attempt, list, *first, taken->left, rest, front.is_at_a_post())
-            : calls_.remover().remove(attempt, *first, Remover::Signing::kAlways, rivals);
+            ? leave_rest(attempt, list, *first, taken->left, rest, front.is_at_a_post(), vigil)
+            : calls_.remover().remove(attempt, *first, Remover::Signing::kAlways, rivals, nullptr,
+                                      &vigil);
     const Change change = co_await marking;
+    if (vigil.has_failed()) co_return std::nullopt;
     has_lost = change == Change::kRefused;
     if (has_lost) continue;
     if (change != Change::kDone) co_return change;
     const Slot pred = front.pred().value_or(Slot());
     calls_.unlinker().unlink_later(*first, pred.self, pred.link, attempt.era());
     memo.hints.slots[1] = taken->left != 0 ? rest->slot().held() : Held{first->link.target()};
+    memo.hints.gone = first->held();
     memo.left = taken->left;
     memo_of(list) = memo;
     co_return change;
@@ -118,7 +133,7 @@ Task<std::optional<Change>> Taker::race(Attempt attempt, List list, const Terms&
 }
 
 Task<Change> Taker::leave_rest(Attempt attempt, List list, Slot& first, uint64_t left,
-                               NewEntry* rest, bool is_a_post) {
+                               NewEntry* rest, bool is_a_post, Vigil& vigil) {
   if (calls_.closer().may_be_closed(list)) [[unlikely]] {
     co_await calls_.closer().fail_if_closed(attempt, list);  // H8, H9
   } else {
@@ -126,7 +141,12 @@ Task<Change> Taker::leave_rest(Attempt attempt, List list, Slot& first, uint64_t
   }
   if (rest == nullptr) co_return Change::kNoSlot;
   rest->become({first.key, left, first.account()});
-  if (is_a_post) co_await Ambush::prepare(attempt, list_, first, *rest);
+  if (is_a_post) {
+    co_await Ambush::prepare(attempt, list_, first, *rest, vigil);
+  } else if (!vigil.has_verdict()) {
+    co_await Ambush::take_step(attempt, first, *rest, vigil);
+  }
+  if (vigil.has_failed()) co_return Change::kRefused;
   const Leaf unread;
   co_return co_await calls_.replace_by(attempt, first, *rest, unread);
 }

@@ -5,6 +5,8 @@
 //      and propose the claim of a slot
 //   2  commit that claim, and write the *rest*        reserve the entry's link (remover.h)
 //   3  mark the entry with a link to the rest         mark it
+//
+// If it has passed anything on its way to that entry, its vigil shares the second (Z15).
 #pragma once
 
 #include <vector>
@@ -44,11 +46,11 @@ class Taker {
   };
 
   Task<Change> try_to_take(Attempt attempt, List list, const Terms& terms, NewEntry* rest,
-                           std::optional<Taken>& taken);
+                           std::optional<Taken>& taken, Vigil& vigil);
   Task<std::optional<Change>> race(Attempt attempt, List list, const Terms& terms, NewEntry* rest,
-                                   std::optional<Taken>& taken, bool has_lost);
+                                   std::optional<Taken>& taken, Vigil& vigil, bool has_lost);
   Task<Change> leave_rest(Attempt attempt, List list, Slot& first, uint64_t left, NewEntry* rest,
-                          bool is_a_post);
+                          bool is_a_post, Vigil& vigil);
   Memo& memo_of(List list);
 
   Allocator& slots_;

@@ -81,23 +81,46 @@ bool BatchTry::any_is(Stake::State state) const {
   return std::ranges::any_of(stakes_, [state](const Stake& one) { return one.state() == state; });
 }
 
-Task<std::vector<std::optional<Entry>>> BatchTry::look() {
+Task<std::vector<std::optional<Entry>>> BatchTry::look(Vigil* vigil) {
   tools_.slots.prepare(slots_lacking());
-  co_await check(look_at_all());
+  co_await check(look_at_all(vigil));
   std::vector<std::optional<Entry>> entries;
   entries.reserve(stakes_.size());
   for (const Stake& stake : stakes_) entries.push_back(stake.before());
   co_return entries;
 }
 
-Task<Step<void>> BatchTry::look_at_all() {
+Task<Step<void>> BatchTry::look_at_all(Vigil* vigil) {
   const auto look = [this](auto& part, Attempt own) { return part.look(own, writer_); };
   Step<void> outcome;
   Group group(memory_.scheduler());
   for (Stake& stake : stakes_) group.spawn(run_part(stake, look, outcome));
   for (Sentry& sentry : sentries_) group.spawn(run_part(sentry, look, outcome));
+  std::ignore = co_await attempt_.run(read_notes(vigil));  // It can do without.
   co_await group.join();
   co_return outcome;
+}
+
+Task<> BatchTry::read_notes(Vigil* vigil) {
+  for (const Stake& stake : stakes_) hushes_.add_home(head_of(stake.list()).home());
+  Round round(attempt_);
+  hushes_.add_to(round);
+  if (vigil != nullptr) {
+    own_hush_ = vigil->hush().word();
+    vigil->add_to(round);
+  }
+  co_await round.run();
+  if (vigil != nullptr) vigil->absorb(round);
+}
+
+// Z16. What it has seen of its keys is checked as the members are linked, however long it waits.
+Task<> BatchTry::heed_hushes(std::span<const std::optional<Entry>> after) {
+  for (size_t place = 0; place < stakes_.size(); ++place) {
+    const Stake& stake = stakes_[place];
+    const uint32_t account = after[place].value_or(stake.before().value_or(Entry())).account;
+    stamps::add_addresses(stake.list(), account, *writer_.rank, memory_.geometry(), stamps_);
+  }
+  return hushes_.heed(attempt_, stamps_, own_hush_);
 }
 
 Task<Step<void>> BatchTry::confirm_all() {
@@ -140,6 +163,7 @@ Task<BatchTry::Outcome> BatchTry::commit(std::span<const std::optional<Entry>> a
 
 Task<bool> BatchTry::write(std::span<const std::optional<Entry>> after) {
   FARLIST_CHECK(after.size() == stakes_.size());
+  co_await heed_hushes(after);
   co_await take_slots();
   plan(after);
   co_await check(write_all());  // Z1
@@ -168,13 +192,10 @@ Task<Change> BatchTry::settle_commit(Attempt attempt) {
 
 // The call does not wait for it.
 Task<> BatchTry::stamp_lists() {
-  std::vector<List> lists;
-  for (const Stake& stake : stakes_) {
-    if (std::ranges::count(lists, stake.list()) == 0) lists.push_back(stake.list());
-  }
   Operation operation = memory_.begin();
   const Attempt attempt(operation, era_);
-  const Step<void> stamped = co_await attempt.run(stamps::stamp(attempt, lists));
+  const Step<void> stamped =
+      co_await attempt.run(stamps::stamp(attempt, stamps_, &tools_.search.known_stamps()));
   has_stamped_ = stamped.has_value();
 }
 

@@ -16,6 +16,7 @@
 #include <list>
 
 #include "list/members/sentry.h"
+#include "list/members/vigil.h"
 
 namespace farlist {
 
@@ -36,8 +37,9 @@ class BatchTry {
            std::span<const Ban> bans, Contender writer);
   BatchTry(const BatchTry&) = delete;
 
-  // Gives the entry of each key, as it was at some moment of this step.
-  Task<std::vector<std::optional<Entry>>> look();
+  // Gives the entry of each key, as it was at some moment of this step. The `vigil` of a reader
+  // whose batch this is shares its round trips.
+  Task<std::vector<std::optional<Entry>>> look(Vigil* vigil = nullptr);
   // The first ban under which it has found an entry with none of its keys.
   std::optional<size_t> first_crossed() const;
   // Makes `after` of all those at one moment, at which each is still as it was. A key that is
@@ -63,7 +65,9 @@ class BatchTry {
   Task<Step<void>> run_stakes(std::span<Stake* const> stakes, const Body& body);
   template <typename Part, typename Body>
   Task<> run_part(Part& part, const Body& body, Step<void>& outcome);
-  Task<Step<void>> look_at_all();
+  Task<Step<void>> look_at_all(Vigil* vigil);
+  Task<> read_notes(Vigil* vigil);
+  Task<> heed_hushes(std::span<const std::optional<Entry>> after);
   Task<Step<void>> confirm_all();
   std::vector<uint32_t> footprints() const;
   Task<> check(Task<Step<void>> step);
@@ -97,6 +101,9 @@ class BatchTry {
   std::vector<Held> blocks_;  // That have been taken, and have no use yet.
   std::vector<Slot> slips_;   // The status first.
   size_t first_ = 0;          // The place of the status's key.
+  Hushes hushes_;
+  uint64_t own_hush_ = 0;
+  std::vector<Address> stamps_;  // That it writes.
   Group stamping_;
   bool has_stamped_ = false;
   bool is_in_doubt_ = false;

@@ -11,7 +11,7 @@ constexpr size_t kMostSlips = 2 * kMostBatchSteps;  // A move has two keys.
 
 Task<bool> Finisher::finish(Attempt attempt, Slot& member, std::optional<uint64_t> value) {
   if (value == member.value) {
-    co_await write_extra(attempt, member, member.lifted_extra());
+    co_await members::write_extra(attempt, member.self, member.lifted_extra());
     co_return false;
   }
   if (value) co_return co_await replace(attempt, member, *value);
@@ -37,12 +37,6 @@ Task<bool> Finisher::replace(Attempt attempt, Slot& member, uint64_t value) {
   const Interruption cause = step ? Interruption() : step.error();
   co_await attempt.interrupt(cause);
   co_return false;
-}
-
-Task<> Finisher::write_extra(Attempt attempt, const Slot& entry, uint64_t extra) {
-  Round round(attempt);
-  round.write(slot_word(entry.self, Slot::kExtraWord), std::span(&extra, 1));
-  co_await round.run();
 }
 
 Task<> Finisher::take_over(Attempt attempt, Slot slip) {
@@ -110,12 +104,14 @@ Task<Result<void>> Finisher::try_to_finish_key(Attempt attempt, const Slot& slip
   if (!is_present) co_return Result<void>();
   Slot& entry = *at.found();
   if (!entry.is_conditional()) {
-    co_await write_extra(attempt, entry, entry.extra);  // It may be lifted on this copy alone.
+    // It may be lifted on this copy alone.
+    co_await members::write_extra(attempt, entry.self, entry.extra);
     co_return Result<void>();
   }
   const Pointer named = entry.condition().slip();
   if (named != slip.self && named != status_of(slip)) co_return Result<void>();
-  const std::optional<uint64_t> value = co_await members::decide(attempt, list_, entry, {});
+  const std::optional<uint64_t> value =
+      co_await members::decide_and_stamp(attempt, list_, entry, {});
   const bool is_ours_to_unlink = co_await finish(attempt, entry, value);
   if (is_ours_to_unlink) unlinker_.unlink_later(entry, attempt.era());
   co_return Result<void>();

@@ -35,7 +35,6 @@ class Finisher {
 
  private:
   Task<bool> replace(Attempt attempt, Slot& member, uint64_t value);
-  Task<> write_extra(Attempt attempt, const Slot& entry, uint64_t extra);
   Task<> finish_batch(Slot status);
   Task<Result<void>> read_slip(Attempt attempt, Slot& slip);
   Task<> finish_key(Slot slip, bool& is_done);

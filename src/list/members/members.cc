@@ -18,6 +18,34 @@ void become_plain(Slot& copy, uint64_t value) {
   copy.extra = copy.lifted_extra();
 }
 
+// Leaves the batch's verdict in `slips`.
+Task<> await_verdict(Attempt attempt, HarrisList& list, Slot member, Contender writer,
+                     Slips& slips) {
+  Memory& memory = attempt.memory();
+  Operation& operation = attempt.operation();
+  Slot* const only = &member;
+  for (uint32_t looks = 1;; ++looks) {
+    co_await slips.read_for(attempt, std::span(&only, 1));
+    Slot& status = slips.status_for(member);
+    if (status.link.marked()) break;
+    const bool is_pressed = memory.time_left(operation) < memory.deadline() / 2;
+    if (stance_toward(status, writer, looks, memory.homes().era(), is_pressed) != Stance::kWait) {
+      const Change change = co_await list.mark(attempt, status, kAbortMark, nullptr);
+      if (change == Change::kUnknown) co_await attempt.interrupt();
+      break;
+    }
+    slips.forget(status.self);
+    const Nanos rest = kLeastTimeOfALook - memory.rtt().round_trip();
+    if (rest > 0 && looks > 1) co_await memory.pause(operation, rest);
+  }
+}
+
+void lift_in_background(Attempt attempt, const Slot& member) {
+  attempt.memory().try_in_background(Urgency::kNow, attempt.era(),
+                                     [self = member.self, extra = member.lifted_extra()](
+                                         Attempt own) { return write_extra(own, self, extra); });
+}
+
 }  // namespace
 
 Task<> Slips::read_for(Attempt attempt, std::span<Slot* const> members) {
@@ -81,34 +109,40 @@ Task<> view(Attempt attempt, std::span<Slot* const> copies, Slips& slips) {
 
 Task<std::optional<uint64_t>> decide(Attempt attempt, HarrisList& list, const Slot& copy,
                                      Contender writer) {
-  Memory& memory = attempt.memory();
-  Operation& operation = attempt.operation();
-  Slot member = copy;
-  Slot* const only = &member;
+  const Slot member = copy;
   Slips slips;
-  for (uint32_t looks = 1;; ++looks) {
-    co_await slips.read_for(attempt, std::span(&only, 1));
-    Slot& status = slips.status_for(member);
-    if (status.link.marked()) break;
-    const bool is_pressed = memory.time_left(operation) < memory.deadline() / 2;
-    if (stance_toward(status, writer, looks, memory.homes().era(), is_pressed) != Stance::kWait) {
-      const Change change = co_await list.mark(attempt, status, kAbortMark, nullptr);
-      if (change == Change::kUnknown) co_await attempt.interrupt();
-      break;
-    }
-    slips.forget(status.self);
-    const Nanos rest = kLeastTimeOfALook - memory.rtt().round_trip();
-    if (rest > 0 && looks > 1) co_await memory.pause(operation, rest);
-  }
-  const List of_the_member = member.owner.list();
-  if (is_committed(slips.status_for(member))) {
-    co_await stamps::stamp(attempt, std::span(&of_the_member, 1));  // Z13
-  }
+  co_await await_verdict(attempt, list, member, writer, slips);
   co_return slips.value_of(member);
 }
 
+// It lifts a member that stays. Otherwise each writer that is refused there would stamp again, and
+// spoil every reader's pass for as long as the batch's owner is away.
+Task<std::optional<uint64_t>> decide_and_stamp(Attempt attempt, HarrisList& list, const Slot& copy,
+                                               Contender writer) {
+  const Slot member = copy;
+  Slips slips;
+  co_await await_verdict(attempt, list, member, writer, slips);
+  const std::optional<uint64_t> value = slips.value_of(member);
+  const Slot& status = slips.status_for(member);
+  if (!is_committed(status)) co_return value;
+  Memory& memory = attempt.memory();
+  std::vector<Address> addresses;
+  stamps::add_addresses(member.owner.list(), member.account(), rank_of(status), memory.geometry(),
+                        addresses);
+  co_await stamps::stamp(attempt, addresses);  // Z13
+  if (value) lift_in_background(attempt, member);
+  co_return value;
+}
+
+Task<> write_extra(Attempt attempt, Pointer entry, uint64_t extra) {
+  Round round(attempt);
+  round.write(slot_word(entry, Slot::kExtraWord), std::span(&extra, 1));
+  co_await round.run();
+}
+
 Task<> make_plain(Attempt attempt, HarrisList& list, Slot& copy, Contender writer) {
-  const std::optional<uint64_t> value = co_await decide(attempt, list, copy, writer);  // Z3
+  const std::optional<uint64_t> value =
+      co_await decide_and_stamp(attempt, list, copy, writer);  // Z3
   if (value) co_return become_plain(copy, *value);
   const Change change = co_await list.mark(attempt, copy, Link::kAnonymous, nullptr);
   if (change == Change::kUnknown) co_await attempt.interrupt();

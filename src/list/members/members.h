@@ -41,9 +41,14 @@ Task<> view(Attempt attempt, Slot& copy);
 Task<> view(Attempt attempt, std::span<Slot* const> copies, Slips& slips);
 
 // For a writer. It gives the batch some time, and then aborts it. Gives the value that the member
-// stands for ever after, or nothing if its key is absent. The member may then be finished (Z13).
+// stands for ever after, or nothing if its key is absent.
 Task<std::optional<uint64_t>> decide(Attempt attempt, HarrisList& list, const Slot& copy,
                                      Contender writer);
+// The same, and the member may then be finished (Z13).
+Task<std::optional<uint64_t>> decide_and_stamp(Attempt attempt, HarrisList& list, const Slot& copy,
+                                               Contender writer);
+// Writes the `extra` of an entry on both copies, which may lift a member (finisher.h).
+Task<> write_extra(Attempt attempt, Pointer entry, uint64_t extra);
 // The same, and then the copy is made plain, or else the member is marked. Its batch's owner or the
 // sweep unlinks it.
 Task<> make_plain(Attempt attempt, HarrisList& list, Slot& copy, Contender writer = {});

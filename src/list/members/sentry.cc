@@ -13,7 +13,8 @@ Task<> Sentry::look(Attempt attempt, Contender writer) {
 }
 
 // The links before the last were read before it, so if they are the same afterwards, the whole
-// trail was there as that was read.
+// trail was there as that was read. A member's link is no such last one: it was read before its
+// batch was decided, and the order may have moved behind it meanwhile.
 Task<> Sentry::confirm(Attempt attempt, Contender writer) {
   FARLIST_CHECK(!has_found_an_entry_ && !trail_.empty());
   for (;;) {
@@ -21,7 +22,7 @@ Task<> Sentry::confirm(Attempt attempt, Contender writer) {
     if (is_unchanged) co_return;
     co_await look(attempt, writer);
     if (has_found_an_entry_) co_return;
-    trail_.pop_back();
+    if (!trail_.back().is_of_a_member) trail_.pop_back();
   }
 }
 
@@ -44,7 +45,7 @@ Task<bool> Sentry::pass(Attempt attempt, Contender writer) {
     if (node.key < reached) co_await tools_.search.fail_as_damaged(attempt, ban_.list, next);  // H5
     reached = node.key;
     if (!ban_.covers(ban_.list, node.key)) break;
-    trail_.push_back({next, node.link});
+    trail_.push_back({next, node.link, !next.is_stone() && node.is_conditional()});
 
     if (node.link.marked()) {
       if (marked == 0) run_from = node.key;

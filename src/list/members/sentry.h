@@ -41,6 +41,7 @@ class Sentry {
   struct Passed {
     Pointer node;
     Link link;
+    bool is_of_a_member = false;
   };
 
   Task<bool> pass(Attempt attempt, Contender writer);

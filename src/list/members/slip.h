@@ -19,13 +19,15 @@ constexpr Link::Mark kAbortMark = Link::kAnonymous;
 // Puts rival batches in an order (Z7). A call keeps its rank through all its tries, so it comes to
 // be the oldest. The tag keeps the word from passing for the root of an index.
 //
-//   High to low: | era in which the call began 40 | ones 4 | drawn at random 20 |
+//   High to low: | era in which the call began 40 | ones 4 | drawn at random 19 | a move 1 |
 class Rank {
  public:
   explicit constexpr Rank(uint64_t word) : word_(word) {}
-  constexpr Rank(Era era, uint32_t lot) : word_(FirstLink(Pointer(era), lot).word()) {}
+  constexpr Rank(Era era, uint32_t lot, bool is_of_a_move)
+      : word_(FirstLink(Pointer(era), lot << 1 | (is_of_a_move ? 1 : 0)).word()) {}
 
   constexpr bool is_junior_to(Rank other) const { return word_ > other.word_; }
+  constexpr bool is_of_a_move() const { return (word_ & 1) != 0; }  // See stamps.h.
   constexpr uint64_t word() const { return word_; }
 
  private:

@@ -5,45 +5,88 @@
 namespace farlist::stamps {
 namespace {
 
+constexpr size_t kKnownStamps = 4096;
+
 bool are_of_one_try(const Slot& status, const Slot& later) {
   return later.self == status.self && later.claim.is_same_use(status.claim);
 }
 
-}  // namespace
-
-// No look can end in a list whose head is lost.
-Task<> stamp(Attempt attempt, std::span<const List> lists) {
-  Memory& memory = attempt.memory();
-  static_assert(kBlank >> 63 != 0);
-  const uint64_t fresh = memory.random().next() >> 1;
-  Round round(attempt);
-  for (const List list : lists) {
-    const Address address = address_of(list, memory.geometry());
-    if (!memory.homes().lost(address.home)) round.write(address, std::span(&fresh, 1));
-  }
-  co_await round.run();
+// The stamps of one list follow each other, so that they differ if the table has room.
+Address address_at(List list, uint64_t distance, const Geometry& geometry) {
+  const BlockRange table = geometry.stamps();
+  const uint64_t place = (mix(list.id) % table.size() + distance) % table.size();
+  return Address{head_of(list).home()}.word(table.first + place);
 }
 
-Task<Result<bool>> Watch::end_pass(Attempt attempt) {
-  Memory& memory = attempt.memory();
-  std::vector<Reading> readings(lists_.size());
-  std::vector<Slot> open;
-  std::vector<Slot> committed;
-  for (const Slot& status : statuses_) {
-    if (!status.link.marked()) open.push_back(status);
-    if (is_committed(status)) committed.push_back(status);
-  }
-  std::vector<Slot> now = open;
+size_t row_of(Address address) {
+  return mix(uint64_t{address.home} << 32 | address.offset) % kKnownStamps;
+}
 
+}  // namespace
+
+Address address_of(List list, const Geometry& geometry) { return address_at(list, 0, geometry); }
+
+Address address_of_moves(List list, std::optional<uint32_t> account, const Geometry& geometry) {
+  const uint32_t stamps = geometry.stamps().size();
+  return address_at(list, account && stamps > 2 ? 2 + mix(*account) % (stamps - 2) : 1, geometry);
+}
+
+void add_addresses(List list, uint32_t account, Rank rank, const Geometry& geometry,
+                   std::vector<Address>& addresses) {
+  const auto add = [&addresses](Address address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
+  add(address_of(list, geometry));
+  if (!rank.is_of_a_move()) return;
+  add(address_of_moves(list, std::nullopt, geometry));
+  add(address_of_moves(list, account, geometry));
+}
+
+Reading Known::recall(Address address, Homes& homes) const {
+  const uint64_t serial = homes.route(address.home).serial();
+  const Row* const row = rows_.empty() ? nullptr : &rows_[row_of(address)];
+  const bool serves = row != nullptr && row->address == address && row->reading.serial == serial;
+  return serves ? row->reading : Reading{0, serial};
+}
+
+void Known::note(Address address, const Reading& reading) {
+  if (rows_.empty() && reading.stamp == 0) return;
+  rows_.resize(kKnownStamps);
+  rows_[row_of(address)] = {address, reading};
+}
+
+void read(Round& round, Address address, Reading& reading) {
+  round.read(address, 1, &reading.stamp);
+  reading.serial = round.attempt().memory().homes().route(address.home).serial();
+}
+
+// No reading can end in a list whose head is lost.
+Task<> stamp(Attempt attempt, std::span<const Address> addresses, Known* known) {
+  Homes& homes = attempt.memory().homes();
+  static_assert(kBlank >> 63 != 0);
+  const uint64_t fresh = attempt.memory().random().next() >> 1 | 1;
+  std::vector<std::pair<Address, Reading>> written;
   Round round(attempt);
-  for (size_t i = 0; i < lists_.size(); ++i) {
-    const Address address = address_of(lists_[i], memory.geometry());
-    round.read(address, 1, &readings[i].stamp);
-    readings[i].serial = memory.homes().route(address.home).serial();
+  for (const Address address : addresses) {
+    if (homes.lost(address.home)) continue;
+    round.write(address, std::span(&fresh, 1));
+    written.emplace_back(address, Reading{fresh, homes.route(address.home).serial()});
   }
-  for (Slot& status : now) read_slot(round, status);
   co_await round.run();
+  if (known == nullptr) co_return;
+  for (const auto& [address, reading] : written) known->note(address, reading);
+}
 
+void Statuses::read_again(Round& round) {
+  open_.clear();
+  for (const Slot& status : met_) {
+    if (!status.link.marked()) open_.push_back(status);
+  }
+  now_ = open_;
+  for (Slot& status : now_) read_slot(round, status);
+}
+
+bool Statuses::stand() const {
   const auto has_not_committed = [](const Slot& status, const Slot& later) {
     return is_whole_slip(later) && are_of_one_try(status, later) && !is_committed(later);
   };
@@ -51,12 +94,31 @@ Task<Result<bool>> Watch::end_pass(Attempt attempt) {
     return std::ranges::any_of(committed_,
                                [&](const Slot& known) { return are_of_one_try(known, status); });
   };
-  bool is_whole = readings == readings_;
-  is_whole &= std::ranges::equal(open, now, has_not_committed);
-  is_whole &= std::ranges::all_of(committed, is_from_before);
+  bool is_whole = std::ranges::equal(open_, now_, has_not_committed);
+  for (const Slot& status : met_) is_whole &= !is_committed(status) || is_from_before(status);
+  return is_whole;
+}
+
+void Statuses::next_pass() {
+  committed_.clear();
+  for (const Slot& status : met_) {
+    if (is_committed(status)) committed_.push_back(status);
+  }
+  met_.clear();
+}
+
+Task<Result<bool>> Watch::end_pass(Attempt attempt) {
+  std::vector<Reading> readings(lists_.size());
+  Round round(attempt);
+  for (size_t i = 0; i < lists_.size(); ++i) {
+    read(round, address_of(lists_[i], attempt.memory().geometry()), readings[i]);
+  }
+  statuses_.read_again(round);
+  co_await round.run();
+
+  const bool is_whole = readings == readings_ && statuses_.stand();
   readings_ = std::move(readings);
-  committed_ = std::move(committed);
-  statuses_.clear();
+  statuses_.next_pass();
   co_return is_whole;
 }
 

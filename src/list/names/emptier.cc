@@ -14,6 +14,7 @@ constexpr size_t kHintsInARound = 512;
 constexpr size_t kMostNodesInARound = 4 * kHintsInARound;
 constexpr size_t kCancelsAtOnce = 32;
 constexpr size_t kListsAtOnce = 32;
+constexpr uint32_t kLeastPasses = 8;  // Before it gives up, and no sooner than a deadline.
 
 }  // namespace
 
@@ -29,12 +30,36 @@ Operation Emptier::begin(const Job& job) {
 }
 
 Task<Result<void>> Emptier::clear(List list, Job& job) {
+  Vigil vigil(list, job.account);
+  Group beside(memory_.scheduler());
+  if (!job.is_of_a_drop) beside.spawn(vigil.prepare(memory_));
   Result<void> outcome = co_await cancel_hinted(list, job);
-  // It may be only the index that is out of reach.
-  if (!outcome && outcome.error() != Error::kNoSuchList) outcome = Result<void>();
+  co_await beside.join();
+  // Otherwise it may be only the index that is out of reach.
+  if (!outcome && outcome.error() == Error::kNoSuchList) co_return outcome;
+
+  for (const Operation passes = begin(job);;) {
+    vigil.begin_pass(memory_, search_.known_stamps());
+    outcome = co_await cancel_walked(list, vigil, job);
+    if (!outcome || job.is_of_a_drop) break;  // A drop itself finds what is left (X4).
+    const Result<bool> counts = co_await vigil.counts(begin(job));
+    if (!counts) outcome = tl::unexpected(counts.error());
+    if (counts.value_or(true)) break;
+    if (vigil.failures() >= kLeastPasses && memory_.late(passes)) {
+      outcome = tl::unexpected(Error::kUnavailable);
+      break;
+    }
+    vigil.note_failure(memory_);
+  }
+  vigil.end(memory_);
+  co_return outcome;
+}
+
+Task<Result<void>> Emptier::cancel_walked(List list, Vigil& vigil, Job& job) {
+  Result<void> outcome;
   std::vector<Entry> entries;
   for (Cursor cursor{list}; outcome && cursor.from;) {
-    const Result<void> walked = co_await advance(cursor, entries, job);
+    const Result<void> walked = co_await advance(cursor, entries, vigil, job);
     std::erase_if(entries, [&](const Entry& entry) { return !job.takes(entry.account); });
     Group group(memory_.scheduler());
     for (size_t i = std::min(entries.size(), kCancelsAtOnce); i != 0; --i) {
@@ -70,9 +95,10 @@ Task<> Emptier::clear_some(Progress& progress, Job& job) {
   }
 }
 
-Task<Result<void>> Emptier::advance(Cursor& cursor, std::vector<Entry>& entries, const Job& job) {
-  return memory_.retry(begin(job), [this, &cursor, &entries](Attempt attempt) {
-    return walker_.advance(attempt, cursor, SIZE_MAX, entries);
+Task<Result<void>> Emptier::advance(Cursor& cursor, std::vector<Entry>& entries, Vigil& vigil,
+                                    const Job& job) {
+  return memory_.retry(begin(job), [this, &cursor, &entries, &vigil](Attempt attempt) {
+    return walker_.advance(attempt, cursor, SIZE_MAX, entries, {.statuses = &vigil.statuses()});
   });
 }
 

@@ -5,7 +5,8 @@
 // marked together, and unlinked as runs. The rounds go from the list's end to its front, so that an
 // unmarked entry lies just before each run. A walk then cancels by key whatever they have missed.
 //
-// I1: The walk alone sees to it that no entry stays which was present all along.
+// I1: The walk alone sees to it that no entry stays which was present all along. It is
+//     made again until it has missed no order that was moved (Z15).
 // I2: An entry is marked only as a slot whose own account was read. Its key alone may have passed
 // to
 //     another account's order since the walk saw it.
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "list/core/unlinker.h"
+#include "list/members/vigil.h"
 #include "list/walk/wholeness.h"
 
 namespace farlist {
@@ -86,7 +88,9 @@ class Emptier {
   Task<> read_hinted_nodes(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> follow_links(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> mark(Era era, Slot& entry, bool hinted, Victims& victims, Job& job);
-  Task<Result<void>> advance(Cursor& cursor, std::vector<Entry>& entries, const Job& job);
+  Task<Result<void>> advance(Cursor& cursor, std::vector<Entry>& entries, Vigil& vigil,
+                             const Job& job);
+  Task<Result<void>> cancel_walked(List list, Vigil& vigil, Job& job);
   Task<> cancel_all(List list, std::vector<Entry>& entries, Job& job, Result<void>& outcome);
 
   Memory& memory_;

@@ -102,6 +102,20 @@ Walk::Way Walk::fans_up_to(const Key& key) {
   return way;
 }
 
+bool Walk::is_straight() {
+  if (front_ == Pointer()) return true;
+  const EntryCopy* const front = first_node();
+  if (front == nullptr) return false;
+  return patches_.ready() != 0 ? front->key >= *patches_.next() : front->key > to_;
+}
+
+// The entry to which the head has led, if that has been read.
+const EntryCopy* Walk::first_node() {
+  const Pointer node = front_.value_or(Pointer());
+  const EntryCopy* const copy = node && !node.is_stone() ? flights_.copies().entry(node) : nullptr;
+  return copy != nullptr && copy->state == CopyNotes::kUsable ? copy : nullptr;
+}
+
 void Walk::rest() {
   if (patches_.ready() != 0) laps_in_vain_ = 0;
   flights_.end_lap();
@@ -149,7 +163,7 @@ void Walk::drop_copies() {
   flights_.clear(list_);
   hints_.clear(list_);
   has_asked_for_head_ = false;
-  front_ = {};
+  front_.reset();
   guesses_.clear();
   unripe_.clear();
   members_.clear();
@@ -410,7 +424,7 @@ void Walk::ask_to_confirm(FanCopy& fan) {
 void Walk::absorb(const Flight& flight) {
   if (flight.head && patches_.first().state == Patch::kAdrift) {
     front_ = flight.head->link.target();
-    patches_.lead_first_to(front_, step_, Key::max());
+    patches_.lead_first_to(*front_, step_, Key::max());
   }
   for (LeafCopy* const leaf : flight.leaves) hints_.land(*leaf);
   for (EntryCopy* const entry : flight.entries) absorb(*entry);
@@ -503,13 +517,12 @@ void Walk::absorb(const StonesCopy& stones) const {
 // which entries are not worth a patch of their own.
 void Walk::sweep() {
   WalkCopies& copies = flights_.copies();
-  const EntryCopy* const front = front_ && !front_.is_stone() ? copies.entry(front_) : nullptr;
-  const bool knows_front = front != nullptr && front->state == CopyNotes::kUsable;
+  const EntryCopy* const front = first_node();
   for (EntryCopy* const entry : fresh_) {
     entry->next = copies.entry(entry->link.target());
     if (!entry->link.marked()) [[likely]] {
       if (entry->next != nullptr && entry->decided()) entry->next->is_led_to = true;
-    } else if (knows_front && entry->key < front->key) {
+    } else if (front != nullptr && entry->key < front->key) {
       hints_.erase_hint(*entry);  // It has been unlinked, and its hint left behind.
     }
   }

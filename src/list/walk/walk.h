@@ -55,6 +55,9 @@ class Walk {
   }
   // Whether it has listed the leaves of its window, and has yet to ask for what they name.
   bool is_in_bulk() const { return need_ == Need::kNothing && laps_since_bulk_ == 0; }
+  // For its first batch: whether the head has led straight to the first entry that is ready, or
+  // else past the walk's end. No other entry lay before that at one moment (Z15).
+  bool is_straight();
   Patches& patches() { return patches_; }
   // The first of the fans in use that it has read and that begin no later than `key`.
   Way fans_up_to(const Key& key);
@@ -80,6 +83,7 @@ class Walk {
   }
   Task<> open_window(Attempt attempt, Need need);
   void drop_copies();
+  const EntryCopy* first_node();
   Task<> step(Attempt attempt);
   EntryCopy* member_in_the_way();
   Task<> view_members(Attempt attempt, EntryCopy& first);
@@ -122,7 +126,7 @@ class Walk {
   bool is_eager_ = false;  // Time counts for more than cycles and messages.
   bool uses_index_ = false;
   bool has_asked_for_head_ = false;
-  Pointer front_;  // To which the head has led.
+  std::optional<Pointer> front_;  // To which the head has led.
   size_t limit_ = 0;
   size_t stale_hints_ = 0;
   size_t most_ = 0;

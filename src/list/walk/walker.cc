@@ -82,6 +82,7 @@ Task<Result<void>> Walker::advance(Attempt attempt, Cursor& cursor, size_t limit
       outcome || walk->has_whole_batch(longest) || (is_held_up && patches.ready() != 0);
   const size_t delivered = ends ? std::min(longest, patches.ready()) : 0;
   const Era oldest_claim = delivered != 0 ? patches.first().oldest_claim : kTimeless;
+  if (extras.is_straight != nullptr) *extras.is_straight = ends && walk->is_straight();
   patches.give(delivered, out, extras.slots);
   cursor.from = patches.next();
   if (delivered != 0) leave_bookmark(*walk, from, out.back(), limit);

@@ -25,6 +25,7 @@ struct WalkExtras {
   std::vector<Pointer>* slots = nullptr;  // Gets where it has found the entries.
   std::vector<Slot>* statuses = nullptr;  // Gets those of the batches whose members it has met.
   std::span<const Pointer> marked{};      // Probably lie before the first entry. Only hints.
+  bool* is_straight = nullptr;  // For a first batch from the least key: see Walk::is_straight.
 };
 
 class Walker {
