@@ -164,6 +164,11 @@ void add_node(CLI::App& program) {
         if (given.count("--data-dir") == 0 && options->cluster.starts_with(kEtcdScheme)) {
           options->data_dir = environment("FARLIST_DATA_DIR");
         }
+        // The working folder would stay beneath a drive that is mounted on it.
+        if (std::error_code error; !options->data_dir.empty()) {
+          options->data_dir = std::filesystem::absolute(options->data_dir, error);
+          if (error) return to_exit(failure("--data-dir: {}", error.message()));
+        }
         return to_exit(serve(*options, given.count("--machine") != 0));
       });
   add_cluster_option(command, options->cluster);

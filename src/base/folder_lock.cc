@@ -37,7 +37,7 @@ Answer<std::unique_ptr<FolderLock>> FolderLock::take(const std::filesystem::path
 }
 
 FolderLock::~FolderLock() {
-  if (!has_lost_its_name(file_)) unlinkat(folder_.get(), kLockFile, 0);
+  if (!leaves_file_ && !has_lost_its_name(file_)) unlinkat(folder_.get(), kLockFile, 0);
   flock(file_.get(), LOCK_UN);  // A child that has not got as far as exec shares the lock.
 }
 

@@ -22,12 +22,16 @@ class FolderLock {
   FolderLock& operator=(const FolderLock&) = delete;
   ~FolderLock();
 
+  // The file then stays, so that the next holder needs no room on the disk.
+  void leave_file() { leaves_file_ = true; }
+
  private:
   FolderLock(Descriptor folder, Descriptor file)
       : folder_(std::move(folder)), file_(std::move(file)) {}
 
   Descriptor folder_;  // Its path may come to lead elsewhere, as when a drive is mounted there.
   Descriptor file_;
+  bool leaves_file_ = false;
 };
 
 }  // namespace farlist

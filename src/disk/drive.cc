@@ -152,6 +152,7 @@ Answer<std::unique_ptr<Drive>> open_drive(const std::filesystem::path& folder) {
   if (!opened) return system_failure("cannot open {}", path->string());
   Answer<std::unique_ptr<FolderLock>> lock = FolderLock::take(*path, kTimeToLetGo);
   FARLIST_TRY(lock);
+  (*lock)->leave_file();
   if (is_in_memory(opened)) {
     log::caution(fmt::format("{} is in memory, and will not outlast a power cut.", path->string()));
   }

@@ -4,7 +4,7 @@
 
 namespace farlist::disk {
 
-Scribe::~Scribe() {
+void Scribe::stop() {
   if (!thread_.joinable()) return;
   {
     const std::scoped_lock lock(mutex_);

@@ -19,12 +19,13 @@ class Scribe final : private Log::Host {
       : gate_(gate), log_(*this, std::move(file), anchor, image, std::move(progress)) {}
   Scribe(const Scribe&) = delete;
   Scribe& operator=(const Scribe&) = delete;
-  // It first saves the latest votes.
-  ~Scribe();
+  ~Scribe() { stop(); }
 
   Log& log() { return log_; }
   // Until then it writes nothing. It may be repeated. `place` is that of the log's file.
   Answer<void> start(const Place& place);
+  // It first saves the latest votes, if it can.
+  void stop();
   // Fails once the drive has. The thread has then ended (W4).
   Answer<void> check() const;
 

@@ -52,7 +52,8 @@ std::string fixed_endpoint(const fabric::TcpServerSettings& tcp) {
 }
 
 // A server needs its id before it starts, so a new one is reserved by a record without regions.
-Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reservation) {
+Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reservation,
+                         Storage* storage) {
   const Answer<std::vector<Registration>> known = directory.registrations();
   FARLIST_TRY(known);
   const NodeInfo& self = reservation.node;
@@ -61,6 +62,7 @@ Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reserv
       return node.id;
     }
   }
+  if (storage != nullptr) FARLIST_TRY(storage->await_council());
   return add_node_as_before(directory, reservation);
 }
 
@@ -260,7 +262,7 @@ Answer<void> Node::start_empty(const Errand& errand) {
   }
   std::optional<NodeId> known = options.id;
   if (!known && storage) known = storage->id_to_keep(info_.endpoint);
-  const Answer<NodeId> id = known ? *known : choose_id(directory, {info_, process_});
+  const Answer<NodeId> id = known ? *known : choose_id(directory, {info_, process_}, storage.get());
   FARLIST_TRY(id);
   info_.id = *id;
   FARLIST_TRY(appoint_coroner(options));

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "cluster/removal.h"
 #include "cluster/stop_signals.h"
+#include "directory/council.h"
 #include "directory/etcd_store.h"
 #include "node/log_owner.h"
 #include "node/vote_folder.h"
@@ -379,6 +380,23 @@ std::optional<NodeId> Storage::id_to_keep(const std::string& endpoint) {
   return is_a_copy ? std::nullopt : std::optional(id_);
 }
 
+// Without the council a new node would be of no use, and would stay behind as a dead one.
+Answer<void> Storage::await_council() {
+  const auto may_be_this = [this](const Registration& one) {
+    return one.node.machine == applicant_.machine && !one.node.ended;
+  };
+  if (evidence_.has_log || !venue_.settings.bootstrapped) return {};
+  for (log::RateLimit limit;; std::this_thread::sleep_for(10 * kPauseInDoubt)) {
+    FARLIST_TRY(check_may_wait());
+    const Answer<std::vector<Registration>> all = directory_->registrations();
+    FARLIST_TRY(all);
+    if (std::ranges::none_of(*all, may_be_this)) return {};
+    const Answer<Record> heard = directory_->store().get(kCouncilKey);
+    if (heard) return {};
+    log::warn(limit, "Waiting: {}. {}.", heard.error(), way_back());
+  }
+}
+
 std::string Storage::way_back() const {
   if (!wait_.reason.empty()) return "This node need not wait: " + wait_.reason;
   if (evidence_.has_log) return "";
@@ -488,7 +506,10 @@ void Storage::watch_room() {
 }
 
 Answer<bool> Storage::watch(disk::Scribe& scribe) {
-  if (const Answer<void> sound = scribe.check(); !sound) {
+  // A node without a lease writes nothing, so its writer would never look.
+  if (const Answer<void> sound = scribe.check().and_then([this] { return place_.check(); });
+      !sound) {
+    scribe.stop();
     std::string why = sound.error();
     if (disk::File& file = scribe.log().file(); file.is_removed()) {
       const Answer<void> saved = put_back(file);

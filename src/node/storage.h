@@ -70,11 +70,13 @@ class Storage {
   // G12. It may be repeated.
   Answer<void> end_doubt(const NodeInfo& self, fabric::HostGate& gate, disk::Scribe& scribe);
 
-  // To start empty, these four do. The node takes its id before the last. The first takes as long
+  // To start empty, these do. The node takes its id before the last. The first takes as long
   // as etcd has lost the cluster. The second gives the id of the log's owner, unless the process at
   // `endpoint` is to be another node.
   Answer<void> await_settings();
   std::optional<NodeId> id_to_keep(const std::string& endpoint);
+  // For one that has neither an id nor a log, and may be a known node whose drive is late.
+  Answer<void> await_council();
   Answer<std::unique_ptr<disk::Scribe>> draft_log(NodeId id, fabric::HostGate& gate,
                                                   fabric::NodeMemory& memory);
   Answer<void> install_log(const NodeInfo& self, disk::Log& log);

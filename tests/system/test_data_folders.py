@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from deployment import pids
-from harness import eventually, send
+from harness import eventually, free_address, long, send
 from test_disks import drive, start_and_await_doubt  # noqa: F401
 from unit_site import site  # noqa: F401
 
@@ -26,9 +26,12 @@ def mount(site, node, folder):
     folder.rename(site.data_of(node))
 
 
-def test_nodes_that_have_started_beneath_a_late_mount_start_again(site):
+@pytest.mark.parametrize("moves", [False, long(True)])
+def test_nodes_that_have_started_beneath_a_late_mount_start_again(site, moves):
     site.found(3)
     site.cut_power()
+    if moves:
+        site.listen = {node: free_address() for node in site.nodes}
     drives = {node: site.data_of(node).rename(site.folder / f"drive{node}") for node in (0, 1)}
     site.switch_on()
     for node, folder in drives.items():
@@ -38,6 +41,30 @@ def test_nodes_that_have_started_beneath_a_late_mount_start_again(site):
     for node in drives:
         site.start_node(node)
     site.assert_whole_after_resuming()
+
+
+@pytest.mark.long
+def test_a_node_that_writes_nothing_notices_a_mount_above_its_relative_folder(site, monkeypatch):
+    site.found(3)
+    site.cut_power()
+    site.start_etcd()
+    monkeypatch.chdir(site.data_of(3).parent)
+    site.start_node(3, data_dir="data")
+    site.await_serving(3)  # It has joined, and gets no lease while the others are off.
+    site.data_of(3).parent.rename(site.folder / "beneath")
+    assert await_exit(site, 3) == 2 and "hidden" in site.log_of(3)
+
+
+@pytest.mark.long
+def test_a_start_after_a_stop_needs_no_new_file(site):
+    site.found(3)
+    eventually(lambda: site.chronicle_of(1))
+    site.nodes[1].terminate()
+    await_exit(site, 1)
+    before = set(os.listdir(site.data_of(1)))
+    site.start_node(1)
+    site.await_serving(1)
+    assert set(os.listdir(site.data_of(1))) <= before
 
 
 def test_nothing_is_acknowledged_into_logs_that_are_hidden(site):
