@@ -43,6 +43,19 @@ TEST_F(Accounting, AnErrorWaitedTheWholeDeadline) {
   EXPECT_EQ(counters_->waits().max, kDeadline);
 }
 
+TEST_F(Accounting, FailuresAreToldApartByPhaseAndKind) {
+  count(50, 150, false);
+  count(60, 70);
+  counters_->count({Update::kTake, 200, 201, false}, schedule_, fault_window_);
+  count(1000, 1001, false);
+  const auto both = std::make_unique<UpdateCounters>();
+  both->count_failure(Phase::kFilling, Update::kInsert);
+  both->merge(*counters_);
+  using ByKind = std::array<uint64_t, kUpdateNames.size()>;
+  EXPECT_EQ(both->failures, (std::array{ByKind{1}, ByKind{1}, ByKind{0, 1, 0, 1, 0, 1}}));
+  EXPECT_EQ(both->errors, 1U);
+}
+
 TEST_F(Accounting, AnErrorThatTookLongerThanTheDeadlineCountsItsOwnTime) {
   count(200, 200 + 3 * kDeadline, false);
   EXPECT_EQ(counters_->waits().max, 3 * kDeadline);

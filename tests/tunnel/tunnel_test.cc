@@ -70,7 +70,17 @@ TEST(Tunnel, ListsAreFilledOverAVerySlowNetwork) {
       blow({.weather = {.round_trip_ms = 100}, .slow_fill = true},
            {"books.sides=1", "books.deepest=1500", "gateways.count=20", "gateways.rate=20"});
   EXPECT_GT(report["answers"]["unavailable"], 0);
+  EXPECT_GT(report["failures"]["filling"]["inserts"], 0);
   EXPECT_EQ(report["check"]["violations"], 0);
+}
+
+TEST(Tunnel, FailuresOfTheWarmUpAreReportedApart) {
+  const Stall stall = {.target = Stall::Target::kNetwork, .at_s = -8, .for_ms = 4000};
+  const Report report =
+      blow({.weather = {.round_trip_ms = 4, .stall = stall}}, {"warmup_seconds=9"});
+  EXPECT_GT(report["failures"]["warmup"]["inserts"], 0);
+  EXPECT_EQ(report["failures"]["measured"]["updates"], report["updates"]["errors"]);
+  EXPECT_THAT(floor::summarize(report), testing::HasSubstr(" in the warm-up: "));
 }
 
 TEST(Tunnel, RampHalvesWhatIsOffered) {

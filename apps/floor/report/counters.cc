@@ -17,6 +17,14 @@ Nanos counted_wait(Nanos due, Nanos done, bool succeeded) {
   return succeeded ? done - due : std::max(done - due, kDeadline);
 }
 
+// Visits the index of each kind among which an update is counted.
+template <typename Visit>
+void for_kinds_of(Update kind, Visit visit) {
+  visit(static_cast<size_t>(kind));
+  if (kind > Update::kFill) visit(static_cast<size_t>(Update::kFill));
+  if (kind >= Update::kFill) visit(static_cast<size_t>(Update::kCancel));
+}
+
 }  // namespace
 
 Schedule Schedule::of(Nanos start, Nanos warmup, Nanos measured) {
@@ -48,18 +56,23 @@ void UpdateCounters::count(const FinishedUpdate& update, const Schedule& schedul
     ++(left_out ? acked_in_fault_window : acked);
     ++timeline[schedule.row_of(update.done)].acked;
   }
-  if (left_out || !schedule.measures(update.due)) return;
+  if (left_out) return;
+  if (!update.acked && update.due < schedule.from) count_failure(Phase::kWarmup, update.kind);
+  if (!schedule.measures(update.due)) return;
 
   TimelineRow& row = timeline[schedule.row_of(update.due)];
   const Nanos wait = counted_wait(update.due, update.done, update.acked);
-  kinds[static_cast<size_t>(update.kind)].count(update, wait);
-  if (update.kind > Update::kFill) kinds[static_cast<size_t>(Update::kFill)].count(update, wait);
-  if (update.kind >= Update::kFill) kinds[static_cast<size_t>(Update::kCancel)].count(update, wait);
+  for_kinds_of(update.kind, [&](size_t kind) { kinds[kind].count(update, wait); });
   row.waits.add(wait);
   if (!update.acked) {
     ++errors;
     ++row.errors;
+    count_failure(Phase::kMeasured, update.kind);
   }
+}
+
+void UpdateCounters::count_failure(Phase phase, Update kind) {
+  for_kinds_of(kind, [&](size_t among) { ++failures[static_cast<size_t>(phase)][among]; });
 }
 
 void UpdateCounters::OfKind::count(const FinishedUpdate& update, Nanos wait) {
@@ -89,6 +102,8 @@ void UpdateCounters::merge(const UpdateCounters& other) {
   add(kinds, other.kinds);
   add(timeline, other.timeline);
   add(answers, other.answers);
+  for (size_t phase = 0; phase < failures.size(); ++phase)
+    add(failures[phase], other.failures[phase]);
   add(stats, other.stats);
   acked += other.acked;
   acked_in_fault_window += other.acked_in_fault_window;

@@ -79,6 +79,10 @@ enum class Update : uint8_t { kInsert, kCancel, kReplace, kFill, kOutraced, kTak
 constexpr std::array<std::string_view, 6> kUpdateNames = {"inserts", "cancels",  "replaces",
                                                           "fills",   "outraced", "takes"};
 
+// The lists are filled with resting orders before the warm-up.
+enum class Phase : uint8_t { kFilling, kWarmup, kMeasured };
+constexpr std::array<std::string_view, 3> kPhaseNames = {"filling", "warmup", "measured"};
+
 // An update's wait is counted if it fell due in the measured seconds, whenever it ended. Its
 // acknowledgement is counted if it came in them, so that a backlog cannot pass for throughput.
 struct UpdateCounters {
@@ -108,6 +112,8 @@ struct UpdateCounters {
 
   void count(const FinishedUpdate& update, const Schedule& schedule,
              const FaultWindow& fault_window);
+  // A resting order that fails is sent again, so each try counts.
+  void count_failure(Phase phase, Update kind);
   void merge(const UpdateCounters& other);
   OfKind all_kinds() const;
   Histogram waits() const { return all_kinds().waits; }
@@ -120,6 +126,8 @@ struct UpdateCounters {
   // These cover the whole run, its warm-up included.
   std::array<uint64_t, kErrorKinds> answers{};  // By Error.
   uint64_t never_sent = 0;
+  // By Phase, and then by Update. Like `errors`, they leave out fault windows.
+  std::array<std::array<uint64_t, kUpdateNames.size()>, kPhaseNames.size()> failures{};
 
   // The large arrays come last, so that the fields above share a page with the worker's state.
   std::array<OfKind, kUpdateNames.size()> kinds;

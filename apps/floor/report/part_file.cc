@@ -15,7 +15,7 @@ namespace farlist::floor {
 namespace {
 
 // | magic | the archive's size 8 | the archive as an xz stream, which carries a checksum |
-constexpr std::string_view kMagic = "farlist part 7\n";
+constexpr std::string_view kMagic = "farlist part 8\n";
 constexpr uint32_t kXzPreset = 4;
 constexpr uint64_t kMaxArchiveBytes = uint64_t{16} << 30;
 

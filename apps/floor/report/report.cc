@@ -88,6 +88,20 @@ Report answers_of(const UpdateCounters& counters) {
   return answers;
 }
 
+Report failures_of(const UpdateCounters& counters) {
+  Report failures;
+  for (size_t phase = 0; phase < kPhaseNames.size(); ++phase) {
+    Report& of_phase = failures[std::string(kPhaseNames.at(phase))];
+    const auto& counts = counters.failures.at(phase);
+    const auto of = [&](Update kind) { return counts.at(static_cast<size_t>(kind)); };
+    of_phase["updates"] = of(Update::kInsert) + of(Update::kCancel) + of(Update::kReplace);
+    for (size_t kind = 0; kind < kUpdateNames.size(); ++kind) {
+      of_phase[std::string(kUpdateNames.at(kind))] = counts.at(kind);
+    }
+  }
+  return failures;
+}
+
 Report fabric_of(const Results& results) {
   const UpdateCounters& counters = results.updates;
   const uint64_t updates = counters.all_acked();
@@ -239,6 +253,7 @@ Report make_report(const Results& results) {
   report["processes"] = {
       {"nodes", info.nodes}, {"gateways", info.gateways}, {"checkers", info.checkers}};
   report["answers"] = answers_of(results.updates);
+  report["failures"] = failures_of(results.updates);
   report["clients"] = {{"gateways", stats_of(results.updates.stats)},
                        {"checkers", stats_of(results.walks.stats)}};
   report["hosts"] = hosts_of(results);

@@ -27,12 +27,33 @@ std::string line(std::string_view label, const std::string& text) {
   return fmt::format("  {:<9} {}\n", label, text);
 }
 
+// A line for each phase that had any.
+std::string failures(const Report& report) {
+  constexpr std::array<std::string_view, kPhaseNames.size()> kWhen = {
+      "while the lists were filled", "in the warm-up", "in the measured seconds"};
+  std::string text;
+  for (size_t phase = 0; phase < kPhaseNames.size(); ++phase) {
+    const Report& failed = report["failures"][std::string(kPhaseNames.at(phase))];
+    std::vector<std::string> kinds;
+    for (const std::string_view name : kUpdateNames) {
+      const Report& of_kind = failed[std::string(name)];
+      if (of_kind != 0) kinds.push_back(fmt::format("{} {}", count(of_kind), name));
+    }
+    if (kinds.empty()) continue;
+    text +=
+        line(text.empty() ? "failed" : "", fmt::format("{} {}: {}", count(failed["updates"]),
+                                                       kWhen.at(phase), fmt::join(kinds, ", ")));
+  }
+  return text;
+}
+
 std::string figures(const Report& report) {
   const Report& updates = report["updates"];
   std::string text =
       line("updates", fmt::format("{}/s acknowledged of {}/s offered, {} errors",
                                   count(updates["acked_per_s"]), count(updates["offered_per_s"]),
                                   count(updates["errors"])));
+  text += failures(report);
   text += line("waits",
                fmt::format("median {}, p99 {}, p99.9 {}, longest {}; {:.2f} round trips (p99 {})",
                            wait(updates["p50_us"]), wait(updates["p99_us"]),
