@@ -64,13 +64,14 @@ def machines(site):  # noqa: F811
     return site
 
 
-def vouch_until_all_serve(cluster):
-    def is_vouched_for():
-        cluster.run("vouch", "--nothing-was-undone")
-        return all(map(cluster.has_served, cluster.nodes)) and cluster.status()["survives_next_failure"]
+def vouch_for_all(cluster):
+    """A word that is given to the plea of a killed process does not count for the next, so it is repeated."""
 
-    eventually(is_vouched_for)
-    cluster.assert_whole()
+    def are_all_closed():
+        cluster.start("vouch", "--nothing-was-undone").wait()
+        return record(cluster, "pleas/", "--prefix").count("closed") == 3
+
+    eventually(are_all_closed)
 
 
 def assert_a_reboot_does_not_end_the_wait(cluster):
@@ -80,7 +81,10 @@ def assert_a_reboot_does_not_end_the_wait(cluster):
     for node in range(3):
         said = eventually(lambda: cluster.log_of(node), lambda log: "from a snapshot" in log or "resumes" in log)
         assert "from a snapshot" in said
-    vouch_until_all_serve(cluster)
+    vouch_for_all(cluster)
+    cluster.await_serving()
+    cluster.await_protection()
+    cluster.assert_whole()
 
 
 def test_a_load_outlasts_a_power_cut_though_the_node_was_waiting_for_etcd(machines):
@@ -133,8 +137,7 @@ def test_vouch_comes_before_recover_if_etcd_was_lost_too(machines, disk, are_res
     await_pleas(machines, 3)
     if not are_restarted:
         assert "Run `farlist vouch` first" in machines.run("recover", exits=2)
-    machines.run("vouch", "--nothing-was-undone")
-    eventually(lambda: record(machines, "pleas/", "--prefix").count("closed") == 3)
+    vouch_for_all(machines)
     machines.run("recover")
     machines.start_janitor()
     machines.await_protection()
