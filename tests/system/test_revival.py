@@ -40,6 +40,12 @@ def parts_of(address):
     return host, int(port)
 
 
+def is_bound(claim, address):
+    with contextlib.suppress(OSError):
+        claim.bind(parts_of(address))
+        return True
+
+
 @contextlib.contextmanager
 def listening(user, addresses):
     with contextlib.ExitStack() as stack:
@@ -119,8 +125,14 @@ def test_files_of_its_former_names_in_dev_shm_are_not_in_its_way(up):
 def test_its_etcd_leaves_ports_that_have_been_taken(up, user):
     cluster = fill(up(durable=True))
     before = addresses_of_etcd(cluster)
-    cluster.run("down")
-    with listening(user, before[:2]):
+    with contextlib.ExitStack() as claims:  # So that no other test's cluster draws them in between.
+        for address in before[:2]:
+            claim = claims.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            eventually(lambda: is_bound(claim, address))
+        cluster.run("down")
+        taken = contextlib.ExitStack()
+        taken.enter_context(listening(user, before[:2]))
+    with taken:
         cluster.run(*AGAIN)
         assert_whole(cluster)
     assert not set(before[:2]) & set(addresses_of_etcd(cluster))
