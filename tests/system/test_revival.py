@@ -162,6 +162,8 @@ def test_recover_brings_it_back_without_the_data_of_etcd(up):
     cluster.run("down")
     shutil.rmtree(Path(cluster.address, "etcd"))
     assert "`farlist recover" in cluster.run(*AGAIN, exits=2)
+    for node in range(3):
+        eventually(Path(cluster.address, f"logs/node-{node}.log").read_text, lambda log: "cannot tell yet" in log)
     cluster.run("recover")
     assert_whole(cluster)
 
