@@ -529,6 +529,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Ctrl-C or a cancelled task lost listings, fills and doubts](bugs/interrupt-drops-replies.md)
 - [Calls in bulk, and large batches, failed without any fault](bugs/bulk-calls-fail-themselves.md)
 - [A negative order wiped an account's exposure in the tutorial's exchange](bugs/tutorial-negative-order.md)
+- [The check from outside did not see that readers passed a moved order](bugs/outside-judge-and-moves.md)
 - [Ctrl-C lost a fill of the tutorial's matcher](bugs/tutorial-ctrl-c.md)
 - [The tutorial did not name an order that might rest](bugs/tutorial-hides-a-resting-order.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
