@@ -8,4 +8,4 @@
 
 **Cost.** Up to 20 s of CI.
 
-**Test.** `tests/outside/test_quotes.py` plays it without faults. In 20 s it convicted 0.3.0 of passing orders in 36 takes, 8 sweeps, 8 firsts and 15 clears, and of two values that never were. With the fix of moves it passed seven of seven runs, and one through 15 faults on TCP, with 19,000 moves. `test_games.py` has a transcript for each complaint.
+**Test.** `tests/outside/test_quotes.py` plays it without faults. In 20 s it convicted 0.3.0 of passing orders in 36 takes, 8 sweeps, 8 firsts and 15 clears, and of two values that never were. With the fix of moves it passed seven of seven runs, and one through 15 faults on shared memory, with 19,000 moves. `test_games.py` has a transcript for each complaint.
