@@ -199,6 +199,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
 - [Closing a Python client lost the outcome of another thread's batch](bugs/close-cuts-a-batch.md)
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
+- [With durable nodes, `init` kept failing after its cause was mended](bugs/init-fails-for-good-with-disks.md)
 - [`up --durable` started added nodes on the wrong data folder](bugs/up-forgets-added-nodes.md)
 - [A plain `down` or `up` deleted a durable cluster, and a power cut brought a discarded one back](bugs/folder-says-too-late.md)
 - [Another user, or the host's rules on namespaces, kept a cluster of `up --durable` stopped](bugs/up-could-not-come-back.md)

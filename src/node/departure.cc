@@ -14,13 +14,13 @@ namespace {
 
 // After SIGQUIT, the node has so long to record its end. Otherwise it is as one that crashed.
 constexpr std::chrono::seconds kTimeToRecord{2};
+constexpr std::chrono::seconds kTimeToLeaveUnfounded{10};
 
 }  // namespace
 
-void end_process_soon() {
-  static constexpr std::chrono::seconds kTimeToSaveVotes{1};
-  std::ignore = start_detached([] {
-    std::this_thread::sleep_for(kTimeToSaveVotes);
+void end_process_soon(std::chrono::seconds limit) {
+  std::ignore = start_detached([limit] {
+    std::this_thread::sleep_for(limit);
     log::warn("The node ends without waiting any longer for etcd or its disk.");
     flush_log();
     std::_Exit(EXIT_SUCCESS);
@@ -85,7 +85,8 @@ void Departure::listen() {
 void Departure::begin_handover() {
   const NodeId id = leaver_.node.id;
   if (leaver_.node.is_durable) {  // All that it holds is on its disk.
-    if (!std::exchange(is_due_, true)) end_process_soon();
+    if (std::exchange(is_due_, true)) return;
+    is_founded_ ? end_process_soon() : end_process_soon(kTimeToLeaveUnfounded);
     changed_.notify_all();
     return;
   }

@@ -6,6 +6,8 @@
 // take many seconds.
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -36,6 +38,8 @@ class Departure {
   // To be called when the node's record says that it is leaving. If this process has had no signal,
   // then a twin wrote that, and would leave the node drained for good. So it is taken back.
   void disown_stray_notice(ClusterDirectory& directory);
+  // Until the founding a durable node records its end, so it then gets more time for that.
+  void note_founding(bool is_founded) { is_founded_ = is_founded; }
 
  private:
   void listen();
@@ -48,6 +52,7 @@ class Departure {
   const StopSignals& signals_;
   Readiness& readiness_;
 
+  std::atomic<bool> is_founded_ = true;
   std::mutex writing_;  // Held by whoever may change `leaving` in the node's record.
   std::mutex mutex_;    // For all that follows.
   std::condition_variable changed_;
@@ -62,7 +67,7 @@ class Departure {
 // A durable node may end at any instant, so neither etcd nor a stalled disk may hold it up. The
 // first gives the process a second to end by itself. The second does so once a stop signal is
 // pending, for as long as its thread lives. That is for the time before there is a departure.
-void end_process_soon();
+void end_process_soon(std::chrono::seconds limit = std::chrono::seconds(1));
 Answer<std::jthread> end_process_on_a_signal();
 
 }  // namespace farlist

@@ -353,6 +353,7 @@ Answer<void> Node::run(ClusterDirectory& directory, Departure& departure) {
   log::RateLimit roll_call_lines;
   bool is_first_look = true;
   EtcdView view;
+  departure.note_founding(settings_.bootstrapped);
   while (!is_due_within(departure, chronicle_ ? chronicle_->pause() : RollCall::kAnswerPeriod)) {
     if (chronicle_) chronicle_->note_mark(gate_->ledger().region(0));
     note_vouching();
@@ -374,6 +375,7 @@ Answer<void> Node::run(ClusterDirectory& directory, Departure& departure) {
     FARLIST_TRY(tend_storage(record));
     if (!record || !*can_answer) continue;
     FARLIST_TRY(settle_in(directory, *record));
+    departure.note_founding(settings_.bootstrapped);
     // Where the machines share a kernel, the last one then need not wait for `retire`.
     for (const Seat& witness : keeper_ ? keeper_->record().witnesses : Seats()) {
       coroner_->record_end_if_seen(witness.node, witness.peer.incarnation);
@@ -392,6 +394,7 @@ Answer<void> Node::run(ClusterDirectory& directory, Departure& departure) {
   log::info("Node {} stops on a signal.", info_.id);
   note_vouching();
   if (!storage_) record_end();
+  if (storage_) leave_if_unfounded(directory);
   if (storage_ && tombstone_->is_there()) storage_->discard_log();
   return {};
 }
@@ -505,6 +508,18 @@ void Node::record_end() {
     if (votes_) votes_->note_last_beat(last);  // That saves the mark too.
   }
   if (lock_ && (bequeaths_ || !recorded)) lock_->leave();
+}
+
+// Its seat would otherwise wait for this very log, while the operator may be about to mend a failed
+// `init` by other options. The gate is shut before the look, so no client has been answered (R19).
+void Node::leave_if_unfounded(ClusterDirectory& directory) {
+  if (settings_.bootstrapped) return;
+  stop_keeping();
+  const Answer<ClusterSettings> now = directory.required_settings();
+  if (!now || now->bootstrapped || !directory.check_not_gone_back()) return;
+  server_.reset();
+  const Answer<void> recorded = directory.declare_exited(info_, /*for_good=*/false, /*bequest=*/0);
+  if (!recorded) log::warn("Node {} could not record its end: {}.", info_.id, recorded.error());
 }
 
 // The ledger lies in the lock's file, so that the next process can take it over. In a cluster's

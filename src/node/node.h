@@ -87,6 +87,7 @@ class Node {
   void tend_plea();
   Beat stop_keeping();
   void record_end();
+  void leave_if_unfounded(ClusterDirectory& directory);
 
   NodeInfo info_;
   ProcessIdentity process_ = ProcessIdentity::of(getpid());

@@ -6,8 +6,13 @@ import pytest
 
 from deployment import deploy  # noqa: F401
 from harness import eventually
+from test_disks import drive  # noqa: F401
 from test_founding import cluster  # noqa: F401
+from test_known_issues import StillThere, known_issue, within_ten_seconds
 from test_succession import Newcomer
+from unit_site import site  # noqa: F401
+
+FOUND = "init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0
 
 
 def join(unfounded, folder, ids, machine=None):
@@ -54,3 +59,37 @@ def test_the_option_overrides_a_variable_that_names_no_secret(deploy, tmp_path, 
         trio.run("down", "--save", tmp_path / "dump", *secret)
         trio.run("init", "--nodes", 3, "--memory-mib", 4, "--restore", tmp_path / "dump", *secret)
     trio.assert_whole()
+
+
+def start_as_one_machine(durable):
+    durable.start_etcd()
+    durable.run(*FOUND, "--wait-s", 0, exits=2)
+    for node in range(3):
+        durable.start_node(node, machine="localhost")
+        durable.await_serving(node)
+    eventually(lambda: durable.record("council"))
+    assert "2 machines" in durable.run(*FOUND, exits=2)
+
+
+def test_durable_nodes_can_be_mended_before_the_founding(site):  # noqa: F811
+    start_as_one_machine(site)
+    for process in site.nodes.values():
+        process.send_signal(signal.SIGTERM)
+        assert process.wait() == 0
+    for node in range(3):
+        site.start_node(node)
+        site.await_serving(node)
+    site.run(*FOUND)
+    site.perform(["create book"])
+
+
+@pytest.mark.long
+@known_issue
+def test_durable_nodes_that_were_killed_can_be_mended_before_the_founding(site):  # noqa: F811
+    start_as_one_machine(site)
+    site.kill(0, 1, 2)
+    for node in range(3):
+        site.start_node(node)
+    within_ten_seconds(lambda: all(" regions at " in site.log_of(node) for node in range(3)))
+    if site.start(*FOUND, "--wait-s", 1).wait() != 0:
+        raise StillThere("`init` still fails")
