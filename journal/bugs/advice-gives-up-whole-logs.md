@@ -10,7 +10,7 @@
 
 **Tried and dropped.** Asking the ledgers who is in doubt. That misses a node whose options are wrong, and gives no reason.
 
-**Cost.** Three seconds in `status`, `recover`, `retire` and `down` beside a node that was killed while it waited. To discard a cluster whose nodes wait, they must be stopped first.
+**Cost.** Three seconds in `status`, and eight for each look of `recover`, `retire` and `down`, beside a node that was killed while it waited. To discard a cluster whose nodes wait, they must be stopped first.
 
 **What remains.** `down --give-up-data` beside an old etcd still deletes the logs of nodes that are switched off, once they start. Nothing advises it then.
 

@@ -12,6 +12,10 @@ An address is no part of the identity (W18). The proof that a disk is current ne
 
 A witness can now change its address and keep its incarnation. The lease matched replies to requests by their order, which holds only within one connection. So it sends nothing to the new address while the old one owes an answer.
 
+**What the fix broke.** A tester stopped all three nodes by SIGSTOP, and started copies of their folders at new addresses. The copies took a second of silence for absence, and served. The originals woke, were each other's quorum, and acknowledged updates that were lost. A node now stays put while its former address takes connections and says nothing, as that of a hung process does.
+
+**What remains.** A host that is suspended or cut off takes no connections. To the copies and to etcd that is exactly a power cut with new addresses, and the originals may serve without etcd (L1). So no protocol has both moves and that. 0.3.0 had no moves. This is the known case of witnesses that are cloned too, now for disks. Untried: a look at etcd after a lease has run out, which would narrow it for originals that reach etcd when they wake.
+
 **Tried and dropped.** Taking the label's machine when `--machine` is not given. The host's name is all that tells a cloned machine from its original while that is off.
 
 **Cost.** A few writes to etcd for each start, and one a second while a node waits. A move takes about a second more if the old address is silent. Renaming a machine takes a drain or a `retire` first.

@@ -1,6 +1,9 @@
 #include "membership/resumption.h"
 
+#include <poll.h>
+
 #include "directory/council.h"
+#include "fabric/tcp/socket.h"
 #include "membership/beat_log.h"
 #include "membership/fate.h"
 
@@ -66,6 +69,18 @@ Poll ask_witnesses(const Resumer& resumer, Beat beat, const Seats& witnesses, Le
     }
   }
   return poll;
+}
+
+// The kernel takes connections for a process that hangs. Nothing if the host itself is silent.
+std::optional<bool> has_silent_listener(const std::string& endpoint) {
+  constexpr int kPatienceMs = 500;
+  const Answer<fabric::tcp::SocketAddress> address = fabric::tcp::SocketAddress::resolve(endpoint);
+  const Answer<Descriptor> socket = address.and_then(fabric::tcp::connect_to);
+  if (!socket) return false;
+  pollfd watched{.fd = socket->get(), .events = POLLOUT};
+  if (poll(&watched, 1, kPatienceMs) <= 0) return std::nullopt;
+  watched.events = POLLIN;  // A refusal, or a proxy that has nobody behind it.
+  return poll(&watched, 1, kPatienceMs) <= 0;
 }
 
 // Nothing unless it is this process's, and is hearsay.
@@ -145,13 +160,14 @@ Signature::Signature(NodeId self, std::span<uint64_t> ledger) : word_(fabric::dr
 
 // One that listens on all of its host's addresses may answer at both.
 Answer<void> Signature::check_move(const NodeInfo& self, const std::string& former,
-                                   Ledgers& ledgers) const {
+                                   Ledgers& ledgers) {
   if (former == self.endpoint) return {};
   Seat there = Seat::of(self);
   there.peer.endpoint = former;
   const uint32_t round = ledgers.begin_round();
   for (const Seat& seat : {Seat::of(self), there}) ledgers.read_vote(seat, self.id);
   bool is_here = false;
+  bool is_there = false;
   const Nanos until = ledgers.now() + kTimeToShowAVote;
   while (ledgers.awaits_reply() && ledgers.now() < until) {
     for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
@@ -160,8 +176,17 @@ Answer<void> Signature::check_move(const NodeInfo& self, const std::string& form
         return failure("another process runs from a copy of its log, at {}",
                        reply.seat.peer.endpoint);
       }
-      is_here |= reply.seat != there;
+      (reply.seat == there ? is_there : is_here) = true;
     }
+  }
+  const std::optional<fabric::Refusal> refusal = ledgers.refusal(there);
+  const bool is_known = is_there || (refusal && !fabric::is_about_secret(*refusal));
+  may_be_hung_ = !is_known && has_silent_listener(former).value_or(may_be_hung_);
+  if (may_be_hung_) {
+    return failure(
+        "a process still listens at {}, where it was, and may have a copy of its log. Wake that or "
+        "end it. If its machine has since been switched off, restart this node",
+        former);
   }
   if (is_here) return {};
   return failure("it was at {}, and does not answer at {}. Check --listen and --advertise", former,

@@ -14,8 +14,9 @@
 // W18: A process may resume at a new address. Nothing above rests on addresses, so at worst it is a
 //      twin (L14). But a copy of a disk must not take a node's place, or speak for it, while that
 //      can be helped. So the process names its address (waiting.h) only once neither etcd nor a
-//      witness has objected, and nobody else answers for it at the old one. Witnesses are asked at
-//      both, and either can object. The node's record gets the address only after the resumption.
+//      witness has objected, and nobody else answers or hangs at the old one. Witnesses are asked
+//      at both, and either can object. The node's record gets the address only after the
+//      resumption.
 // W20: The record may be an old etcd's, and name witnesses that the process had left. So those that
 //      the disk names last must have a quorum too. Mostly they are the same.
 #pragma once
@@ -57,11 +58,12 @@ class Signature {
   // Before the ledger is served.
   Signature(NodeId self, std::span<uint64_t> ledger);
 
-  // Fails unless this process answers at its address, and no other at the `former` one.
-  Answer<void> check_move(const NodeInfo& self, const std::string& former, Ledgers& ledgers) const;
+  // Fails unless this process answers at its address, and no other listens at the `former` one.
+  Answer<void> check_move(const NodeInfo& self, const std::string& former, Ledgers& ledgers);
 
  private:
   uint64_t word_ = 0;
+  bool may_be_hung_ = false;  // It outlasts a silence, since the listener's backlog fills up.
 };
 
 // W16, for one that has enrolled.

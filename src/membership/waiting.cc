@@ -53,7 +53,7 @@ Seats whereabouts_of(Store& store, const Seats& seats) {
   return moved;
 }
 
-Answer<Waiters> Waiters::survey(Store& store, const Filter& of_interest) {
+Answer<Waiters> Waiters::survey(Store& store, const Filter& of_interest, Nanos patience) {
   Waiters waiters;
   std::map<NodeId, uint64_t> first_versions;
   Answer<std::vector<Record>> listed;
@@ -75,7 +75,7 @@ Answer<Waiters> Waiters::survey(Store& store, const Filter& of_interest) {
     }
     return unchanged == 0;
   };
-  std::ignore = wait_until(3 * Wait::kPeriod, is_settled, Wait::kPeriod / 5);
+  std::ignore = wait_until(patience, is_settled, Wait::kPeriod / 5);
   FARLIST_TRY(listed);
   return waiters;
 }

@@ -37,8 +37,10 @@ Seats whereabouts_of(Store& store, const Seats& seats);
 struct Waiters {
   using Filter = std::function<bool(NodeId, const Wait&)>;
 
-  // It goes by no clock, but watches the records that are `of_interest` for up to three periods.
-  static Answer<Waiters> survey(Store& store, const Filter& of_interest);
+  // It goes by no clock, but watches the records that are `of_interest` until they change. A node
+  // that was killed while it waited costs all the `patience`.
+  static Answer<Waiters> survey(Store& store, const Filter& of_interest,
+                                Nanos patience = 8 * Wait::kPeriod);
 
   bool empty() const { return reasons.empty(); }
   // Sentences about the first few, without the last full stop.

@@ -265,8 +265,8 @@ Answer<void> Storage::await_standing(const Candidate& node,
     if (standing) continue;
     if (tombstone.ends_the_wait()) return failure("{}", standing.error());
     log::warn(limit, "Node {} cannot tell yet that its log is current: {}.", id_, standing.error());
-    tell_wait(reason_to_wait(standing.error()));
     answer_recover(node);
+    tell_wait(reason_to_wait(standing.error()));
   }
   if (!may_resume()) wait_.endpoint.clear();
   tell_wait("");

@@ -21,7 +21,7 @@ Answer<Waiters> survey_waiters(const std::string& cluster, fabric::ClusterId id,
            });
   };
   return open_directory(cluster, "", Heed::kNothing).and_then([&](const auto& directory) {
-    return Waiters::survey(directory->store(), is_of_interest);
+    return Waiters::survey(directory->store(), is_of_interest, 3 * Wait::kPeriod);
   });
 }
 

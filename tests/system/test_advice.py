@@ -26,6 +26,8 @@ def test_recover_retires_no_node_that_waits_with_its_log(site):
     lose_power_and_etcd(site)
     del site.nodes[4]
     start_and_await_doubt(site, site.nodes)
+    for node in site.nodes:
+        eventually(lambda: "etcd lacks" in site.record(f"waiting/{node}"))
 
     for options in [], ["--give-up-data"]:
         refusal = site.run("recover", *options, exits=2)
@@ -55,7 +57,7 @@ def test_an_old_etcd_that_was_being_restored_leads_to_recover_and_not_to_down(si
 
     assert_nobody_advises_giving_up()
     start_and_await_doubt(site, site.nodes)
-    assert "run `farlist recover`" in site.await_problem("node_waits")
+    eventually(lambda: site.await_problem("node_waits"), lambda said: said.count("run `farlist recover`") == 3)
     assert_nobody_advises_giving_up()
     assert "run `farlist recover`" in site.run("down", "--give-up-data", exits=2)
     site.run("recover")
@@ -85,11 +87,11 @@ def test_retire_gives_up_no_node_that_only_has_the_wrong_memory(site):
     site.kill(0, 1)
     for node in 0, 1:
         site.start_node(node, memory_mib=8)
-        site.await_saying(node, "start it with --memory-mib 4")
+    eventually(lambda: site.await_problem("node_waits"), lambda said: said.count("with --memory-mib 4") == 2)
+    site.await_saying(0, "start it with --memory-mib 4")
     for options in [], ["--give-up-data", "--has-ended"]:
         refusal = site.run("retire", "--node", 0, *options, exits=2)
         assert "start it with --memory-mib 4" in refusal and "--give-up-data" not in refusal
-    assert "start it with --memory-mib 4" in site.await_problem("node_waits")
 
     for node in 0, 1:
         site.nodes[node].terminate()
@@ -105,6 +107,7 @@ def test_lists_can_still_be_given_up_once_the_nodes_that_wait_are_stopped(site):
     site.cut_power()
     site.start_etcd()
     start_and_await_doubt(site, [0])
+    site.await_problem("node_waits")
     assert "stop those nodes first" in site.run("down", "--give-up-data", exits=2)
     site.kill(0)
     assert "node_waits" not in [problem["code"] for problem in site.status()["problems"]]

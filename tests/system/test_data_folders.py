@@ -2,6 +2,7 @@
 
 # flake8: noqa: F811
 
+import contextlib
 import os
 import shutil
 import signal
@@ -18,6 +19,11 @@ from unit_site import site  # noqa: F401
 
 def await_exit(site, node):
     return eventually(site.nodes[node].poll, lambda status: status is not None)
+
+
+def has_open(process, file):
+    with contextlib.suppress(FileNotFoundError):  # It has just closed another.
+        return any(link.readlink() == file.resolve() for link in Path(f"/proc/{process.pid}/fd").iterdir())
 
 
 def mount(site, node, folder):
@@ -136,7 +142,7 @@ def test_a_stalled_sync_and_a_frozen_etcd_hold_up_no_stop(site):
 
     send(signal.SIGCONT, pids([site.etcd]))
     site.start_node(1)  # It stalls at its first sync, before it has joined.
-    eventually(lambda: "SigBlk:\t0000000000004006" in Path(f"/proc/{site.nodes[1].pid}/status").read_text())
+    eventually(lambda: has_open(site.nodes[1], site.data_of(1) / ".farlist-lock"))
     site.nodes[1].terminate()
     await_exit(site, 1)
     site.set_fault(1, "stalls", False)

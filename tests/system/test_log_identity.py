@@ -105,6 +105,20 @@ def test_a_copy_of_a_disk_at_another_address_does_not_take_the_nodes_place(site,
     site.assert_whole()
 
 
+def test_copies_of_all_disks_wait_for_as_long_as_the_originals_hang(site):
+    site.found(3)
+    site.freeze(*site.nodes)
+    for node in range(3):
+        shutil.copytree(site.data_of(node), site.data_of(node + 3))
+        site.start_node(node + 3, machine=f"m{node}")
+    for copy in range(3, 6):
+        said = eventually(lambda: site.log_of(copy), lambda log: "still listens" in log or "resumes" in log)
+        assert "resumes" not in said
+    site.kill(0, 1, 2)
+    site.await_serving(3, 4, 5)
+    site.assert_whole()
+
+
 @pytest.mark.long
 def test_a_machine_gets_another_name_as_its_refusal_says(site):
     site.found(4)

@@ -21,6 +21,8 @@ expected_to_fail(witness_story_test Limits.DISABLED_RestoreAsTheDeputyFallsSilen
 expected_to_fail(witness_story_test
   Limits.DISABLED_NodesThatAreRestoredTogetherAnswerNobodyBeforeTheyAskEtcd
   "the node answers from its old memory")
+expected_to_fail(witness_story_test Limits.DISABLED_CopiesOfAllDisksLeaveNoOriginalServingThatIsCutOff
+  "the original and its copy both serve")
 expected_to_fail(witness_story_test Limits.DISABLED_OneOfThreeMachinesFailsWithoutAWaitForEtcd
   "a healthy node does not answer")
 expected_to_fail(witness_story_test Limits.DISABLED_NodesThatAreRestoredTogetherByAMomentNoticeIt

@@ -33,6 +33,26 @@ TEST(Limits, DISABLED_DisksThatAreRestoredWithEtcdDoNotMakeThatCount) {
   EXPECT_FALSE(is_believed(true)) << "a client believes the old etcd";
 }
 
+// To the copies and to etcd, this is as a power cut after which all machines have new addresses.
+TEST(Limits, DISABLED_CopiesOfAllDisksLeaveNoOriginalServingThatIsCutOff) {
+  const auto serves_beside_a_copy = [](bool are_copied) {
+    Story story({.machines = 3, .is_durable = true});
+    constexpr Hosts kOriginals = 0x07;
+    constexpr Hosts kCopies = kOriginals << Cluster::kCloneHosts;
+    for (NodeId id = 0; id < 3; ++id) story.set_state(id, Is::kFrozen);
+    story.network.cut({kOriginals, kCopies | kEtcd});
+    for (NodeId id = 0; are_copied && id < 3; ++id) {
+      story.start_twin(id, story.platter(id)->copy(), kCopies);
+    }
+    story.run_for(20 * kSecond);
+    for (NodeId id = 0; id < 3; ++id) story.set_state(id, Is::kRunning);
+    story.run_for(3 * kSecond);
+    return story.node(0).gate().is_open() && are_copied && story.clone_of(0)->gate().is_open();
+  };
+  ASSERT_FALSE(serves_beside_a_copy(false));
+  EXPECT_FALSE(serves_beside_a_copy(true)) << "the original and its copy both serve";
+}
+
 // Node 0 and three of its witnesses are on an island. One of those is cloned on the mainland, where
 // its own witnesses are, and vouch for the clone. The fence of node 0 then goes to the clone.
 TEST(Limits, DISABLED_OriginalThatItsCloneHasReplacedKeepsNoRetiredNodeServing) {
