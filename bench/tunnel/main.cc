@@ -52,6 +52,7 @@ void add_weather(CLI::App& app, Weather& weather) {
   static const std::map<std::string, Stall::Target> kTargets = {
       {"everything", Stall::Target::kEverything},
       {"gateways", Stall::Target::kGateways},
+      {"speed", Stall::Target::kSpeed},
       {"machine", Stall::Target::kMachine},
       {"network", Stall::Target::kNetwork}};
   const auto choose = [&](const std::string& name) { weather.stall.target = kTargets.at(name); };

@@ -10,6 +10,7 @@ namespace farlist::tunnel {
 namespace {
 
 constexpr Nanos kLeastDelay = kMillisecond / 2;
+constexpr double kSlowdownOfAnOverload = 8;
 
 }  // namespace
 
@@ -41,7 +42,9 @@ Nanos Links::delay(uint32_t from, uint32_t to, Nanos sent) const {
   const double mean = mean_ + (is_late ? share_ * weather_.slow_ms * kMillisecond / 2 : 0);
   const double drawn =
       mean * (1 - weather_.jitter) + floor::exponential(random, mean * weather_.jitter);
-  return std::max(static_cast<Nanos>(drawn), kLeastDelay);
+  const bool crawls =
+      weather_.stall.target == Stall::Target::kSpeed && sent >= stall_from_ && sent < stall_until_;
+  return std::max(static_cast<Nanos>(drawn * (crawls ? kSlowdownOfAnOverload : 1)), kLeastDelay);
 }
 
 Nanos Links::time_to_carry(size_t bytes) const {
@@ -53,6 +56,7 @@ Nanos Links::time_to_carry(size_t bytes) const {
 Nanos Links::after_stall(uint32_t machine, Nanos time) const {
   const bool is_spared =
       weather_.stall.target == Stall::Target::kGateways ||
+      weather_.stall.target == Stall::Target::kSpeed ||
       (weather_.stall.target == Stall::Target::kMachine && machine != middle_machine());
   return time < stall_from_ || is_spared ? time : std::max(time, stall_until_);
 }

@@ -12,6 +12,7 @@ struct Stall {
     kEverything,  // No process runs.
     kMachine,     // The nodes and the clients of the middle machine do not run.
     kNetwork,     // All processes run, and nothing is delivered.
+    kSpeed,       // All packets take eight times as long, as in an overload.
     kGateways,    // All gateways die, and new ones take their places when it ends.
   };
 
