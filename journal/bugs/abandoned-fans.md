@@ -27,10 +27,12 @@
 | the same, fixes 1 and 2 | 7.9 | 386 ms | 726 | 3,418 |
 | the same, all | 8.7 | 277 ms | 36 | 3,511 |
 
+On real processes and a quiet machine, the tester's two scenes then passed three times of three, with no failure in the median second. Before, the one with the deaths failed three times of three, with 766 to 808. The one with the slow nodes happened to pass there, and in the tunnel (`--stall speed`) it left no jam either.
+
 Earlier trials had passers lift single fans at random, or made the sweep quicker. Neither was enough, probably for causes 2 and 3.
 
-**What remains.** Nobody passes the fans that lie behind resting entries until the front gets there, unless a walk or the sweep comes first. Calls are then slow for a second or two.
+**What remains.** Nobody passes the fans that lie behind resting entries until the front gets there, unless a walk or the sweep comes first. Calls are then slow for a second or two: of two later runs like the last in the table, one failed about 550 fills on two occasions, and the other 4 updates in all. In ten runs at a quarter of the rate, from two deadlines after the deaths, a fill took 6.9 to 10.6 round trips. It took 11.9 to 24.5 before, and takes 6.1 without a fault.
 
-**Cost.** A warden writes one word with each look at a fan that is over two eras old. Adopters also lift ribs that their living owners would have lifted later, and some fans are lifted twice.
+**Cost.** A warden writes one word with each look at a fan that is over two eras old. Adopters also lift ribs that their living owners would have lifted later, and some fans are lifted twice. The simulator's history demanded that a call take effect after the *end* of its client's earlier one for the key. A cancel that answers `absent` may now do so right behind that call, which is all that P89 promises.
 
 **Tests.** `AbandonedFans.*`, `Nests.*`, `MarkedEntries.*`, `InOrderOnSlowLink.CancelsOfOneKeyShareASearch`, and in the wind tunnel `BusyList.FillsAreCheapAgainSoonAfterAllGatewaysHaveDied`.

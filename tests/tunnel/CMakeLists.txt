@@ -6,3 +6,5 @@ may_fail(tunnel_test BusyList.DISABLED_FailsNoUpdateFromAColdStartOnASlowNetwork
 may_fail(tunnel_test BusyList.DISABLED_IsWalkedInTimeByASlowMachine "walks took seconds")
 expected_to_fail(tunnel_test StarvedCluster.DISABLED_FailsNoCallTenSecondsAfterAFault
   "calls still fail")
+expected_to_fail(tunnel_test BusyList.DISABLED_NoFillIsSlowedByFansThatRestingOrdersHadHidden
+  "fills were slow")

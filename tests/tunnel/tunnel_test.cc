@@ -118,16 +118,28 @@ TEST(BusyList, DISABLED_IsWalkedInTimeByASlowMachine) {
 }
 
 // The gateways die two deadlines before the measured seconds, and the best price then moves away
-// from the fans that they have left. A fill takes 6 round trips without a fault, and took 20 when
-// only the sweep lifted those fans.
-TEST(BusyList, FillsAreCheapAgainSoonAfterAllGatewaysHaveDied) {
-  const Stall deaths = {.target = Stall::Target::kGateways, .at_s = -4, .for_ms = 50};
-  const Report report = blow_at_a_busy_list(
+// from the fans that they have left. Without a fault a fill takes 6 round trips, and 18 at the p99.
+Report fills_after_all_gateways_have_died(double absent_ms) {
+  const Stall deaths = {.target = Stall::Target::kGateways, .at_s = -4, .for_ms = absent_ms};
+  return blow_at_a_busy_list(
       {.round_trip_ms = 40, .jitter = 0.05, .stall = deaths},
       {"seed=247", "cluster.nodes=8", "cluster.memory_mib=64", "books.deepest=1500",
        "gateways.count=16", "gateways.rate=10000", "checkers.count=0", "ramp_seconds=2",
-       "warmup_seconds=8.5", "seconds=8"});
-  EXPECT_LT(report["fills"]["round_trips_mean"].get<double>(), 13);
+       "warmup_seconds=8.5", "seconds=8"})["fills"];
+}
+
+// A fill took 20 when only the sweep lifted those fans.
+TEST(BusyList, FillsAreCheapAgainSoonAfterAllGatewaysHaveDied) {
+  EXPECT_LT(fills_after_all_gateways_have_died(50)["round_trips_mean"].get<double>(), 13);
+}
+
+TEST(BusyList, DISABLED_NoFillIsSlowedByFansThatRestingOrdersHadHidden) {
+  int longest = 0;
+  for (const double absent_ms : {50, 80}) {
+    const Report fills = fills_after_all_gateways_have_died(absent_ms);
+    longest = std::max(longest, fills["round_trips_p99"].get<int>());
+  }
+  EXPECT_LE(longest, 20) << "fills were slow";
 }
 
 // A node that can serve only 4 MB/s stands for one that lacks processor time. Four such nodes bear
