@@ -1,11 +1,24 @@
 #include "base/socket_owner.h"
 
+#include <arpa/inet.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 #include <sys/socket.h>
 
 namespace farlist {
+
+std::optional<sockaddr_in> loopback_address(const HostPort& place) {
+  sockaddr_in address = loopback_address(place.port);
+  if (!place.host.starts_with("127.")) return std::nullopt;
+  if (inet_pton(AF_INET, place.host.c_str(), &address.sin_addr) != 1) return std::nullopt;
+  return address;
+}
+
+std::optional<uid_t> listener_at(const std::string& address) {
+  const auto place = loopback_address(HostPort::parse(address).value_or(HostPort()));
+  return place ? SocketOwners().of_listener(*place) : std::nullopt;
+}
 
 SocketOwners::SocketOwners()
     : kernel_(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)) {}

@@ -4,14 +4,22 @@
 #include <netinet/in.h>
 
 #include <optional>
+#include <string>
 
 #include "base/descriptor.h"
+#include "base/host_port.h"
 
 namespace farlist {
 
 inline sockaddr_in loopback_address(uint16_t port) {
   return {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
 }
+
+// Nothing unless the host is an address in 127.0.0.0/8.
+std::optional<sockaddr_in> loopback_address(const HostPort& place);
+
+// The user whose socket listens at this HOST:PORT, if that is on the loopback.
+std::optional<uid_t> listener_at(const std::string& address);
 
 // It keeps to the network, and to the numbers of users, that the process had when it was made.
 class SocketOwners {

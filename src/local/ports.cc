@@ -1,6 +1,5 @@
 #include "local/ports.h"
 
-#include <arpa/inet.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -17,15 +16,9 @@ constexpr uint16_t kLeastPort = 10'000;
 constexpr uint16_t kGreatestPort = 32'000;
 constexpr size_t kDraws = 1000;
 
-sockaddr_in socket_address(const HostPort& place) {
-  sockaddr_in address = loopback_address(place.port);
-  inet_pton(AF_INET, place.host.c_str(), &address.sin_addr);
-  return address;
-}
-
 // Like a server, a stream's socket does not mind the remains of earlier connections.
 Descriptor bind_to(const HostPort& place, int type) {
-  const sockaddr_in address = socket_address(place);
+  const sockaddr_in address = loopback_address(place).value_or(loopback_address(place.port));
   const int is_stream = static_cast<int>(type == SOCK_STREAM);
   Descriptor probe(socket(AF_INET, type | SOCK_CLOEXEC, 0));
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &is_stream, sizeof is_stream);
@@ -36,10 +29,6 @@ Descriptor bind_to(const HostPort& place, int type) {
 }
 
 }  // namespace
-
-std::optional<uid_t> listener_at(const std::string& address) {
-  return SocketOwners().of_listener(socket_address(HostPort::parse(address).value_or(HostPort())));
-}
 
 Ports Ports::at_an_own_host() {
   std::random_device entropy;

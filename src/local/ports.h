@@ -1,9 +1,6 @@
 // Where the processes of a cluster on this machine listen, if their ports must be known beforehand.
 #pragma once
 
-#include <sys/types.h>
-
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,9 +8,6 @@
 #include "base/descriptor.h"
 
 namespace farlist {
-
-// The user whose socket listens at this HOST:PORT, if any.
-std::optional<uid_t> listener_at(const std::string& address);
 
 // Ports on the loopback that are free. They lie below those that the kernel deals out, and no other
 // `Ports` of any process gives one of them while this object lives.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/socket_owner.h"
 #include "base/wait_until.h"
 #include "client/connect.h"
 #include "directory/location.h"

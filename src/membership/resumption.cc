@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include "base/socket_owner.h"
+#include "base/trust.h"
 #include "directory/council.h"
 #include "fabric/tcp/socket.h"
 #include "membership/beat_log.h"
@@ -74,6 +76,8 @@ Poll ask_witnesses(const Resumer& resumer, Beat beat, const Seats& witnesses, Le
 // The kernel takes connections for a process that hangs. Nothing if the host itself is silent.
 std::optional<bool> has_silent_listener(const std::string& endpoint) {
   constexpr int kPatienceMs = 500;
+  // Another user of this machine has no copy of the log, and must not keep the node stopped.
+  if (const auto user = listener_at(endpoint); user && !is_caller_or_system(*user)) return false;
   const Answer<fabric::tcp::SocketAddress> address = fabric::tcp::SocketAddress::resolve(endpoint);
   const Answer<Descriptor> socket = address.and_then(fabric::tcp::connect_to);
   if (!socket) return false;
