@@ -105,5 +105,20 @@ TEST_F(ManyFills, U4_NoFillWaitsForTheDirectory) {
   EXPECT_TRUE(world_.shows_all_mirrored());
 }
 
+// A janitor plans a move, and meanwhile fills the standby for the copy that was to leave.
+TEST_F(ManyFills, B9_MoveIsNotRecordedOnTheStrengthOfARivalsFill) {
+  Caller& janitor = story_.new_puppet();
+  Memory& memory = janitor.process().engine().memory();
+  const HomeId home = *fail_over(0, 1).begin();
+  const Route planned = memory.homes().record(home);
+  memory.homes().learn(world_.route(home));
+  ASSERT_TRUE(story_.run(janitor, memory.failover().fill(home)));
+
+  const Site leaving = planned.at.primary.node == 1 ? planned.at.primary : planned.at.mirror;
+  EXPECT_FALSE(story_.run(janitor, memory.failover().move_to_standby(planned, leaving, {})));
+  EXPECT_EQ(world_.record(home).at.epoch, planned.at.epoch);
+  story_.await_tidiness();
+}
+
 }  // namespace
 }  // namespace farlist::sim
