@@ -7,7 +7,7 @@ carried 3,000 or 4,000 packets a second: 71 to 80% of the updates failed, and 12
 
 **Fix** (Z5 in `fabric/relay/transport.cc`). Three direct replies in a row, from three nodes, that each take 5 ms more than twice their path's quickest send the client to the relays for a second.
 If that recurs within two seconds of its return, half of the load is its budget for a rest: a minute, and four times as long after each relapse.
-No silence counts while those late replies still come in, nor for 100 ms and their delay after.
+No silence counts while those late replies still come in, nor for 100 ms and their delay, of at most 300 ms, after.
 
 - Replies decide, and not silence. A dead machine with three nodes would otherwise send everybody to the relays.
 - Only the time in which the client was looking counts, so that a slow caller is not taken for a slow link.
