@@ -6,6 +6,7 @@ If the stall came during its first look, it even said "0 homes" and exited with 
 **Cause.** It looked for unproven homes once, and stopped at the first turn without progress.
 
 **Fix.** It looks until every home is in reach or lost, and tries again until nothing has moved for five seconds.
+If homes stay out of reach, `--last-copy` fails. A tester found that the first fix still said "0 homes" then.
 
 **Cost.** Beside a node that really is silent, it takes up to ten seconds to say so.
 

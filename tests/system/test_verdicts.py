@@ -65,6 +65,7 @@ def test_accept_outlasts_a_stall_of_the_nodes_that_have_the_last_copies(up, verd
     status = cluster.await_status(lambda s: s["homes_unproven"] and not s["homes_out_of_reach"])
     stalled = [node for node in status["nodes"] if node["id"] not in {gone["id"] for gone in doomed}]
     send(signal.SIGSTOP, status["janitors"] + stalled)
+    assert "out of reach" in cluster.run("accept", "--last-copy", exits=2)
     accept = cluster.start("accept", verdict, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     with contextlib.suppress(subprocess.TimeoutExpired):
         accept.wait(2)
