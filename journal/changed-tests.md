@@ -749,3 +749,26 @@ Its nodes have just been restarted in turn, so the two that it kills can hold bo
 The test now sets its scene anew, three times in all, if none can be walked and none is merged. Its demands are the same. No second reader has seen this.
 
 One more of those 280 repeats failed before the killed nodes were restarted, and so did one of 340 after the change. There `accept --last-copy` decided no home, and blamed a silent node, though none was. The cores were crowded, so we guess at a timeout. That is a known issue.
+
+## A second reading of what changed after 0.3.0
+
+Read up to a8888ef5 by a reader who wrote none of them. Nothing was compiled, so no mutation was run.
+
+| change | verdict | why |
+| --- | --- | --- |
+| Seeds are a hash of the sources | As strict | The counts of schedules are the same, and each change to a program gets fresh seeds. A change to `tests/outside` alone keeps the old ones, and the games still draw their own, so not all chance is gone. |
+| Each timed lane has its own cores and network | As strict in what it demands | No limit has changed. A cluster has two cores, where it had one and a half, and two unit tests run at once, where 32 did. So CI less often shows by accident what crowded cores do. The script shares out 1, 2, 8 and 32 cores correctly, tried with stubs for the stages. On 32, the three stages of real-time unit tests take turns on two cores, which may make that lane the longest. |
+| Rare events are demanded of 16,000 schedules, not 2,000 | As strict for the product, looser as a gauge | Every old seed still runs, and more. An event may now become eight times rarer unnoticed, and sanitized builds, which run a part of the same seeds, make no demand. A miss by chance falls from one in four to one in 40,000. |
+| Doomed nodes are chosen from the real placement | Stricter | No test is tried again on the product's answers. Which lists must be served, gone or `lost` is now known beforehand. A placement is drawn again, up to eight times, only if it lacks the scene or a mirror. No test now loses all names, which some did by chance. |
+| `history.cc`: a cancel or remove may find its key absent before an earlier one has returned | Looser, by just what O1 now allows | It applies only to the answer `absent`, and only behind cancels that left the key absent or did nothing. Such a call can always be placed right behind the earlier one, so no history passes that is not linearizable in the key's order. Any other call in between restores the old bound. Two stories with mutations guard the edges. |
+| `fan_monitor.cc` passes over a CAS of the signature | As strict | That word is in the header and is no stone, and the CAS is new. |
+| `caller.cc` passes over the names of the quotes, `plan.cc` adds quoters, `world.cc` adds two words | As strict | The new lists have a judge of their own. The plan's earlier draws are the same. The words follow the layout. |
+| `auction.cc`, `claims.cc`, the games | Stricter | The value in `self` is now judged, and so is what a fill leaves. |
+| `tests/disk/format_test.cc` | Stricter | Sixteen saves, each on what a cut has left of the last. The test picks between the two files as `Archive::read` does, but with a copy of that loop. |
+| `tests/disk/log_test.cc` | Stricter | Three unreadable places for one. That an unreadable file is not called damaged is the fix. |
+| `tests/disk/restart_test.cc` | As strict, for a new rule | Another cluster, node or machine is now refused, and each case is kept. The case of another address is gone with that input. Half of the durable schedules now move their nodes. |
+| `test_disks.py` | Stricter | Both options are refused, and the advice must not be to give up data. |
+| `test_outcomes.py` | As strict | The wrapper follows the new signature. Without the drop the count would be 1. |
+| The known issue of a killed `down --save` is removed | As strict | Its successors in `test_cut_short.py` must pass, and kill at chosen moments. None kills while only some nodes have stopped, which the old one aimed at. In four tries of the old scene seven or eight had ended by then, and each second run succeeded. |
+| Mutations | As strict | None is removed. Thirteen follow code that has moved, and take out the same safeguard. |
+| `fan_test.cc`, `audit_test.cc`, `backends.cc`, `stall.cc`, `drive.cc`, `footprints_test.cc` | As strict | Code has moved unchanged, or follows new interfaces and the layout. |
