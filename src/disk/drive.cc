@@ -10,6 +10,7 @@
 #include "base/folder_lock.h"
 #include "base/log.h"
 #include "base/trust.h"
+#include "disk/data_folder.h"
 
 namespace farlist::disk {
 namespace {
@@ -66,6 +67,9 @@ class HostDrive final : public Drive {
  public:
   HostDrive(std::filesystem::path path, Descriptor folder, std::unique_ptr<FolderLock> lock)
       : path_(std::move(path)), folder_(std::move(folder)), lock_(std::move(lock)) {}
+  ~HostDrive() override {
+    if (faccessat(folder_.get(), kLogName, F_OK, 0) == 0) lock_->leave_file();
+  }
 
   Answer<std::unique_ptr<File>> open(const std::string& name) override {
     struct stat status {};
@@ -152,7 +156,6 @@ Answer<std::unique_ptr<Drive>> open_drive(const std::filesystem::path& folder) {
   if (!opened) return system_failure("cannot open {}", path->string());
   Answer<std::unique_ptr<FolderLock>> lock = FolderLock::take(*path, kTimeToLetGo);
   FARLIST_TRY(lock);
-  (*lock)->leave_file();
   if (is_in_memory(opened)) {
     log::caution(fmt::format("{} is in memory, and will not outlast a power cut.", path->string()));
   }
