@@ -24,12 +24,17 @@ A writer that met a committed member stamped again each time, which would have s
 - On a quiet list `take`, `first`, a sweep that fills, `post` and `move` have the round trips that they had. A batch reads up to 16 more words for each home of its lists' heads, and a move writes two more.
 - One more round trip is left for `clear`, for each list of a dump, for a sweep with `all` that finds too little, and for a walk that passes stones or marked entries and then changes nothing. A sweep pays one if a maker has gone.
 - A client's first reading after somebody's move may take a second pass, unless it vouches.
-- Beside a busy mover, a sweep of several makers walks up to four times, and the list's moves wait for one of those. A dead reader's hush holds up the next moves once, for at most a fifth of their deadline.
+- Beside a busy mover, a sweep of several makers walks up to four times, and the list's moves wait for one of those. A dead reader's hush holds up the next moves once, for at most half of their deadline.
 
 ## What is left
 
 A plain walk may still show both keys or neither, and so may `locate`, `count`, `range` and `depth`. An order that a batch takes to another list is another order, so `clear_all` or a dump may miss it.
-A `clear` whose walk outlasts a fifth of the movers' deadline may fail with an error while its own account's orders keep moving.
+A sweep of several makers, or a `clear`, fails with an error if its pass outlasts half of the movers' deadline, wherever in the list they move. That holds for the `clear` of a quiet account too, since a home has only 4 to 64 stamps for accounts.
+
+## What a tester found in the first version
+
+Movers waited only a fifth of their deadline, which at 40 ms is less than the moves under way and one pass, so deep moves failed every sweep. They now wait half.
+The accounts' stamps lay all over the table, so 1,024 moving accounts in one list failed the looks at its neighbours. They now have a quarter of the table to themselves.
 
 ## Tests
 

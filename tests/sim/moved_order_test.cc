@@ -1,4 +1,6 @@
 // Those who read a stretch and then act on it, beside an order that is moved: rules Z15 and Z16.
+#include <set>
+
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -202,6 +204,37 @@ TEST_F(MovedOrder, QuietListCostsNoFurtherRoundTripBehindAMarkedEntry) {
   EXPECT_EQ(cost_.round_trips, 2U);
   ASSERT_EQ(story_.run(reader_, read(reader_, Reader::kTakeAll)), kMover);
   EXPECT_EQ(cost_.round_trips, 5U);  // And a reservation and a mark.
+}
+
+// No move comes near the makers. But the mover's whole deadline is shorter than the sweep's pass.
+TEST_F(MovedOrder, DISABLED_SweepSucceedsBesideAMoverThatCannotWaitForIt) {
+  offer(10, kOther);
+  offer(11, kOther);
+  offer(900, kMover);
+  story_.new_client().process().engine().become_janitor();
+  Caller& mover = story_.new_client({.latency = Story::kLatency, .deadline = 10 * kMillisecond});
+  Caller& distant = story_.new_client({.latency = 10 * kMillisecond, .deadline = kSecond});
+  mover.process().spawn(keep_moving(mover, 900));
+  std::vector<Taken> fills;
+  const SweepTerms terms{.limit_price = 99, .quantity = kEndless + 1};
+  EXPECT_TRUE(story_.run(distant, of(distant).sweep(asks_, terms, fills)))
+      << "the sweep was starved";
+  is_over_ = true;
+  story_.world().timeline().run_for(20 * kMillisecond);
+}
+
+TEST(Stamps, AccountsShareNoneWithLists) {
+  const Geometry geometry(kMinRegionBytes);
+  std::set<uint32_t> of_lists;
+  for (uint32_t id = 2; id < 500; ++id) {
+    of_lists.insert(stamps::address_of(List{id}, geometry).offset);
+    of_lists.insert(stamps::address_of_moves(List{id}, {}, geometry).offset);
+  }
+  for (uint32_t account = 0; account < 500; ++account) {
+    const uint32_t offset = stamps::address_of_moves(List{2}, account, geometry).offset;
+    ASSERT_FALSE(of_lists.contains(offset));
+    ASSERT_TRUE(geometry.stamps().has(offset / kWordBytes));
+  }
 }
 
 TEST_F(MovedOrder, Z16_HushOfADeadReaderHoldsUpOneMoveForItsTime) {

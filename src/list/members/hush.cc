@@ -14,6 +14,8 @@ using Number = Field<32, 16>;
 using Lot = Field<6, 26>;
 using LogOfTime = Field<0, 6>;
 constexpr uint64_t kTag = 0x4855;
+constexpr Nanos kRoundTripsKept =
+    16;  // Of a waiting call's deadline, which is enough for two tries.
 
 uint32_t number_of(Address stamp, const Geometry& geometry) {
   return stamp.offset / kWordBytes - geometry.stamps().first;
@@ -79,12 +81,15 @@ Task<> Hushes::heed(Attempt attempt, std::span<const Address> stamps, uint64_t o
   Memory& memory = attempt.memory();
   Operation& call = attempt.operation();
   const Nanos began = memory.scheduler().active_time();
+  const Nanos kept = std::clamp(kRoundTripsKept * memory.rtt().round_trip(), memory.deadline() / 2,
+                                memory.deadline() / 4 * 3);
   while (const std::optional<Found> hush = find(memory.geometry(), stamps, own)) {
     const Nanos waited = memory.scheduler().active_time() - began;
+    const bool is_pressed = memory.time_left(call) < kept;
     const bool is_over = static_cast<uint64_t>(waited) >> LogOfTime::of(hush->word) != 0 ||
-                         waited >= memory.deadline() / 5;
+                         (is_pressed && waited >= memory.deadline() / 5);
     if (is_over) erase(memory, hush->address, hush->word);
-    if (is_over || memory.time_left(call) < memory.deadline() / 4 * 3) break;
+    if (is_over || is_pressed) break;
     const Nanos rest = std::max(kLeastTimeOfALook, waited / 8) - memory.rtt().round_trip();
     if (rest > 0) co_await memory.pause(call, rest);
     Round round(attempt.timeless());

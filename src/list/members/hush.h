@@ -37,7 +37,7 @@ class Hushes {
   // Adds their reading to a round, but for the homes that are out of reach.
   void add_to(Round& round);
   // After that round: waits while one names any of `stamps`, unless that is `own`. It leaves the
-  // call three quarters of its deadline.
+  // call at least half of its deadline.
   Task<> heed(Attempt attempt, std::span<const Address> stamps, uint64_t own);
 
  private:

@@ -11,11 +11,18 @@ bool are_of_one_try(const Slot& status, const Slot& later) {
   return later.self == status.self && later.claim.is_same_use(status.claim);
 }
 
-// The stamps of one list follow each other, so that they differ if the table has room.
-Address address_at(List list, uint64_t distance, const Geometry& geometry) {
-  const BlockRange table = geometry.stamps();
-  const uint64_t place = (mix(list.id) % table.size() + distance) % table.size();
-  return Address{head_of(list).home()}.word(table.first + place);
+// Accounts have the table's last quarter. Otherwise one list with many of them would keep changing
+// the stamps of all other lists in its home.
+uint32_t stamps_of_accounts(const Geometry& geometry) { return geometry.stamps().size() / 4; }
+
+Address address_at(List list, uint64_t place, const Geometry& geometry) {
+  return Address{head_of(list).home()}.word(geometry.stamps().first + place);
+}
+
+// The two stamps of one list follow each other, so that they differ if the table has room.
+Address stamp_of_list(List list, uint64_t which, const Geometry& geometry) {
+  const uint32_t stamps = geometry.stamps().size() - stamps_of_accounts(geometry);
+  return address_at(list, (mix(list.id) % stamps + which) % stamps, geometry);
 }
 
 size_t row_of(Address address) {
@@ -24,11 +31,13 @@ size_t row_of(Address address) {
 
 }  // namespace
 
-Address address_of(List list, const Geometry& geometry) { return address_at(list, 0, geometry); }
+Address address_of(List list, const Geometry& geometry) { return stamp_of_list(list, 0, geometry); }
 
 Address address_of_moves(List list, std::optional<uint32_t> account, const Geometry& geometry) {
-  const uint32_t stamps = geometry.stamps().size();
-  return address_at(list, account && stamps > 2 ? 2 + mix(*account) % (stamps - 2) : 1, geometry);
+  const uint32_t stamps = stamps_of_accounts(geometry);
+  if (!account || stamps == 0) return stamp_of_list(list, 1, geometry);
+  const uint64_t place = mix(uint64_t{list.id} << 32 | *account) % stamps;
+  return address_at(list, geometry.stamps().size() - 1 - place, geometry);
 }
 
 void add_addresses(List list, uint32_t account, Rank rank, const Geometry& geometry,
