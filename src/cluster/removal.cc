@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/decimal.h"
+#include "base/wait_until.h"
 #include "client/connect.h"
 #include "cluster/etcd_view.h"
 #include "directory/binding.h"
@@ -85,12 +86,17 @@ Answer<void> check_none_refuses(Store& store, Ledgers& ledgers) {
     const Answer<Registration> one = records::decode_registration(without_base(record));
     if (one && one->node.ledger != 0) seats.push_back(Seat::of(one->node));
   }
-  Ledgers::Words views = ledgers.read_all(seats, EtcdView::kOffset, kSecond);
   std::vector<NodeId> refusing;
-  for (const Seat& seat : seats) {
-    if (views[seat.ledger] == EtcdView::kRefused) refusing.push_back(seat.node);
-  }
-  if (refusing.empty()) return {};
+  const auto none_refuses = [&] {
+    Ledgers::Words views = ledgers.read_all(seats, EtcdView::kOffset, kSecond);
+    refusing.clear();
+    for (const Seat& seat : seats) {
+      if (views[seat.ledger] == EtcdView::kRefused) refusing.push_back(seat.node);
+    }
+    return refusing.empty();
+  };
+  // A node takes a moment to notice that the right etcd is back.
+  if (wait_until(3 * kSecond, none_refuses, kSecond / 4)) return {};
   return failure(
       "nodes {} are running, and refuse etcd, which is not as they last saw it. `farlist recover` "
       "brings their lists back",
