@@ -6,9 +6,9 @@ namespace farlist {
 namespace {
 
 constexpr Era kNow = 100;
-constexpr Rank kOwner(kNow - 1, 5);
-constexpr Rank kSenior(kNow - 2, 9);
-constexpr Rank kJunior(kNow - 1, 6);
+constexpr Rank kOwner(kNow - 1, 5, false);
+constexpr Rank kSenior(kNow - 2, 9, false);
+constexpr Rank kJunior(kNow - 1, 6, false);
 constexpr Held kBlock{Pointer(1, 2, 1), Claim().taken_in(kNow)};
 constexpr Slot kStatus = make_slip(kBlock, {}, {}, {}, kBlock.pointer, kOwner);
 
