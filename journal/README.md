@@ -140,6 +140,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`accept` took one late reply for an answer](bugs/accept-gives-up-at-a-late-reply.md)
 - [Abandoned fans jammed a busy list's front](bugs/abandoned-fans.md)
 - [Clients of 0.3.0 were admitted beside newer ones](bugs/old-clients-were-admitted.md)
+- [A fan that was claimed before `accept` could be laid after it](bugs/fan-claimed-before-accept.md)
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [`recover` and `status` advised giving up data that whole logs had](bugs/advice-gives-up-whole-logs.md)
 - [An answer rested on a fill that was only planned](bugs/answer-rested-on-a-planned-fill.md)

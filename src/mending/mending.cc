@@ -4,6 +4,7 @@
 
 #include "inspect/copy_reader.h"
 #include "list/members/slip.h"
+#include "slots/tuning.h"
 
 namespace farlist {
 namespace {
@@ -12,7 +13,7 @@ constexpr int kTriesOfAHome = 8;
 constexpr size_t kHomesAskedAtOnce = 128;
 constexpr size_t kHomesReadAtOnce = 4;
 constexpr size_t kChangesInARound = 1024;
-constexpr Era kTriesToPassEras = 8 * kLag;
+constexpr Era kTriesToPassEras = 8 * (kLag + tuning::kErasAheadOfAFansClaim);
 
 // Whether the home answers or is lost, after whatever repair that takes.
 Task<bool> reach(Memory& memory, HomeId home) {
@@ -65,11 +66,15 @@ std::array<Copy, 2> copies_of(const Homes& homes, HomeId home) {
   return {pair.first(), pair.primary};
 }
 
-// Afterwards no client can finish what it had begun. Eras stand still only if no home takes writes.
+// Afterwards no client can finish what it had begun, or use a block that it had claimed. The claim
+// of a fan is dated ahead. Eras stand still only if no home takes writes.
 Task<Era> shut_out_attempts(Memory& memory, Eras& eras) {
   const auto read = [&](Attempt attempt) { return eras.read(attempt); };
   std::optional<Era> first;
-  for (Era tries = 0; tries < kTriesToPassEras && (!first || eras.safe_era() <= *first); ++tries) {
+  const auto has_passed = [&] {
+    return first && eras.safe_era() > *first + tuning::kErasAheadOfAFansClaim;
+  };
+  for (Era tries = 0; tries < kTriesToPassEras && !has_passed(); ++tries) {
     const Step<EraWord> now = co_await memory.try_once(Urgency::kNow, kTimeless, read);
     if (!now) continue;
     first = first.value_or(now->era());

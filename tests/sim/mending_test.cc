@@ -262,6 +262,17 @@ class Acceptance {
     }
   }
 
+  // The latest era that one could have, or zero if no home takes writes.
+  Era newest_claim_of_a_fan() {
+    for (HomeId home = 0; home < world_.homes(); ++home) {
+      if (!world_.sound(home)) continue;
+      const uint64_t least =
+          world_.words(world_.route(home).at.mirror)[header::kMinEra / kWordBytes];
+      return without_closure(least) + kLag + tuning::kErasAheadOfAFansClaim;
+    }
+    return 0;
+  }
+
   // As the command does. It may stall before one of its changes, while another run does it all.
   void accept(bool may_stall = true) {
     Process& process = world_.add_process({.latency = Story::kLatency, .deadline = 10 * kSecond});
@@ -277,12 +288,14 @@ class Acceptance {
     Engine& engine = process.engine();
     Closure closure(directory(), engine, mix(++ids_));
     const auto command = [&] {
+      const Era newest_claim = newest_claim_of_a_fan();
       const auto mended = mend_lists(closure, [this](const Mending& mending) {
         suspects_.insert(mending.suspects.begin(), mending.suspects.end());
         return Answer<void>();
       });
       EXPECT_TRUE(mended || has_stalled) << mended.error();
       if (!mended) return;
+      EXPECT_GE(engine.eras().safe_era(), newest_claim) << "a claimed fan can still be laid";
       for (const HomeId home : *mended) {
         engine.run(engine.memory().repair().decide_unproven(home, Repair::Verdict::kKeepLastCopy));
       }
