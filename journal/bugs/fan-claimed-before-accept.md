@@ -9,4 +9,7 @@ that fan afterwards, in a block which the accepted copy had under an earlier cla
 
 **Cost.** Calls are stopped for about 24 round trips more.
 
+**Left.** Of 700 further variants one failed: `FARLIST_VARIANTS=1 command_story_test --gtest_filter='*AC7_Stale*' --gtest_random_seed=7800004` leaves a member without its slip.
+Every home is doubtful there, so no era passes, and paused clients are not shut out at all. That is the likely cause, but it was not traced. 1,500 variants of 0.3.0 did not show it.
+
 **Test.** `Accepting.*` now demands that the safe era has passed such a claim. The story that showed it is `Accepting.AC7_StaleCopies*`.
