@@ -7,6 +7,7 @@ If the stall came during its first look, it even said "0 homes" and exited with 
 
 **Fix.** It looks until every home is in reach or lost, and tries again until nothing has moved for five seconds.
 If homes stay out of reach, `--last-copy` fails. A tester found that the first fix still said "0 homes" then.
+The second took homes on retired nodes, which no janitor had yet declared lost, for out of reach. `test_retired_nodes_that_live_on_*` showed that.
 
 **Cost.** Beside a node that really is silent, it takes up to ten seconds to say so.
 
