@@ -79,6 +79,7 @@ class Waymarks : public testing::TestWithParam<Stretch> {
       {.machines = machines_, .slots_per_home = 256, .pages_per_home = 16, .fans_per_home = 80}};
   std::vector<Pointer> entries_;  // Of the stretch.
   Pointer last_;
+  std::vector<Address> signatures_;  // Of the fans.
 
  private:
   Task<> erase_hint(Caller& client, Pointer entry) {
@@ -98,6 +99,7 @@ class Waymarks : public testing::TestWithParam<Stretch> {
     const Claim claim = story_.on_primary(Pointer::to_stone(place, 0)).claim.taken_in(era);
     const Held block{Pointer(place.home(), place.index(), claim.generation()), claim};
     const Address header = block.pointer.address(range);
+    signatures_.push_back(header.word(Fan::kSignatureWord));
     const Link link = story_.on_primary(pred).link;
     story_.world().note_change(header, era);
     story_.forge(header.word(Slot::kClaimWord), claim.word());
@@ -123,6 +125,8 @@ class Waymarks : public testing::TestWithParam<Stretch> {
 // Each try is by a new client, so only what is in the list can help it.
 TEST_P(Waymarks, CallThatIsMadeAgainGetsPastTheStretch) {
   for (const Pointer entry : entries_) story_.clear_linked_bit(slot_word(entry, Slot::kOwnerWord));
+  // As if the slice's owner lived on. Otherwise a passer would lift it, and put all the hints (S8).
+  if (GetParam() == Stretch::kEntriesInASlice) story_.forge(signatures_.front(), 1'000'000);
   int tries = 0;
   for (bool found = false; !found; ++tries) {
     ASSERT_LT(tries, kMostTries);
