@@ -71,7 +71,7 @@ class StuckFills : public ManyFills {
 };
 
 TEST_F(StuckFills, U4_OtherHomesGetStandbys) {
-  ASSERT_GT(stuck_.size(), 20U);
+  ASSERT_GT(stuck_.size(), 16U);  // As many as once stopped the upkeep.
   for (HomeId home = 0; home < world_.homes(); ++home) {
     EXPECT_EQ(world_.safe(home) && world_.has_standby(home), !waiting_.contains(home)) << home;
   }
