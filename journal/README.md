@@ -141,6 +141,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Abandoned fans jammed a busy list's front](bugs/abandoned-fans.md)
 - [Clients of 0.3.0 were admitted beside newer ones](bugs/old-clients-were-admitted.md)
 - [A fan that was claimed before `accept` could be laid after it](bugs/fan-claimed-before-accept.md)
+- [Four stories fail with some seeds since the fixes of moves and of abandoned fans](bugs/slower-tails-of-four-stories.md)
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [`recover` and `status` advised giving up data that whole logs had](bugs/advice-gives-up-whole-logs.md)
 - [An answer rested on a fill that was only planned](bugs/answer-rested-on-a-planned-fill.md)
